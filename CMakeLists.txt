@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Keelhold VERSION 0.1.0 LANGUAGES CXX)
+project(Keelhold VERSION 0.2.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -16,9 +16,9 @@ include(cmake/Precompiled.cmake)
 # In order of dependence: a folder uses only those before it.
 set(folders
     src/base src/protocol src/ledger src/consensus src/execution src/storage src/sync src/history
-    src/os src/net src/client src/http src/gateway
-    src/audit src/admin src/vault src/disaster src/door src/door/shell src/replica src/replica/shell
-    src/witness src/warden src/host src/cluster src/console
+    src/os src/net src/client src/http src/gateway src/payroll
+    src/audit src/admin src/vault src/witness src/disaster src/door src/door/shell src/replica src/replica/shell
+    src/warden src/host src/cluster src/console
     src/format1 src/upgrade attack bench src/cli deploy tests)
 foreach(folder IN LISTS folders)
   add_subdirectory(${folder})

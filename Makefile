@@ -6,7 +6,7 @@
 # make mutants plants each bug of tests/mutants, and sees a test fail; MUTANTS="NAME..." or MUTANTS="--part 3/8" for some
 # make fuzz    runs each fuzz target for FUZZ_SECONDS
 # make drills  plays three failures at peak, with and without their defence, and plots them
-# make bench   measures every target, beside PostgreSQL and etcd; BENCH=--quick runs only the most telling cases
+# make bench   measures every target, beside PostgreSQL and etcd; BENCH="latency --runs 1" for a part
 # make package builds the Debian package, in build/
 # make lint    lints every source that scripts/old-files.txt does not list; FILES="PATH..." for some
 # make format  runs clang-format on the same

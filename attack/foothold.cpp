@@ -1,5 +1,7 @@
 #include "attack/foothold.hpp"
 
+#include "protocol/link_roles.hpp"
+
 namespace keelhold::attack {
 
 SharedSummary Foothold::signed_summary(Summary summary) const {
@@ -35,6 +37,16 @@ bool Foothold::is_victim(Seat other) const {
     ++chosen;
   }
   return false;
+}
+
+void Foothold::send_within_role(std::span<const PeerId> to, const PeerMessage& message) {
+  std::vector<PeerId> unsuspecting(to.begin(), to.end());
+  std::erase_if(unsuspecting, [&](PeerId peer) {
+    const auto found = peers_.find(peer);
+    return found == peers_.end() ||
+           is_out_of_role(identity.lease.terms.role, found->second.terms.role, message);
+  });
+  if (!unsuspecting.empty()) send(unsuspecting, message);
 }
 
 void Foothold::deliver(PeerId from, PeerMessage message) {

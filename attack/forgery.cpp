@@ -5,13 +5,25 @@ namespace {
 
 constexpr Amount windfall = 1'000'000;
 
+void reverse(Verdict& verdict) {
+  verdict = verdict == Verdict::ok ? Verdict::insufficient_funds : Verdict::ok;
+}
+
 }  // namespace
 
 Answer falsified(Answer answer) {
-  for (OperationResult& result : answer.result.operations) {
-    const bool is_read = result.value > 0 || result.newest_entry != no_position;
-    if (!is_read) result.outcome = result.outcome == Outcome::ok ? Outcome::insufficient_funds : Outcome::ok;
-    if (is_read) result.value += windfall;
+  if (auto* result = std::get_if<OperatorResult>(&answer.result.body)) {
+    reverse(result->verdict);
+    return answer;
+  }
+  auto& result = std::get<GatewayResult>(answer.result.body);
+  if (result.calls.empty()) ++result.position;
+  for (CallResult& call : result.calls) {
+    reverse(call.verdict);
+    std::ranges::for_each(call.verdicts, reverse);
+  }
+  for (ReadResult& read : result.reads) {
+    if (auto* account = std::get_if<BalanceReading>(&read)) account->balance += windfall;
   }
   return answer;
 }

@@ -16,15 +16,27 @@ AccountId own_account(const Turn& turn) {
   return turn.gateway.id % turn.cluster.genesis().opening.institutions;
 }
 
-Transfer payment(const Turn& turn, TransferId id, Amount amount) {
-  return {id, own_account(turn), turn.runtime.random() % turn.cluster.genesis().opening.accounts, amount};
+// Under a new key.
+Call payment(const Turn& turn) {
+  const AccountId payee = turn.runtime.random() % turn.cluster.genesis().opening.accounts;
+  return {.book = turn.gateway.id,
+          .key = draw_nonce(turn.runtime),
+          .read_to = turn.gateway.last_id,
+          .operations = {MakeTransfer{own_account(turn), payee, 1}}};
 }
 
-GatewayRequest signed_request(const Turn& turn, TransferId floor, std::vector<Operation> operations) {
-  GatewayOrder order{turn.gateway.id, turn.gateway.key.public_key(), {}, floor, std::move(operations)};
-  encode_at(order.nonce.data(), turn.runtime.random());
-  const Signature signature = turn.cluster.sign(turn.gateway.key, digest_of(order));
-  return {std::move(order), signature};
+GatewayRequest signed_request(const Turn& turn, const CommandBody& body) {
+  GatewayCommand command{.gateway = turn.gateway.id,
+                         .key = turn.gateway.key.public_key(),
+                         .nonce = draw_nonce(turn.runtime),
+                         .admissions = turn.gateway.admissions};
+  command.set_body(body);
+  const Signature signature = turn.cluster.sign(turn.gateway.key, digest_of(command));
+  return {std::move(command), signature};
+}
+
+GatewayRequest signed_calls(const Turn& turn, std::vector<Call> calls) {
+  return signed_request(turn, {std::move(calls), {ReadBook{turn.gateway.id}}});
 }
 
 template <class Query>
@@ -42,10 +54,9 @@ void send_to_all(const Turn& turn, const ToDoor& message, std::string_view act) 
 
 // Each is well formed, so it takes a whole check to refuse.
 void bad_signatures(const Turn& turn) {
-  const TransferId id = turn.gateway.next_id++;
-  GatewayRequest request = signed_request(turn, id, {payment(turn, id, 1)});
+  GatewayRequest request = signed_calls(turn, {payment(turn)});
   for (std::size_t count = 0; count < forgeries_per_turn; ++count) {
-    ++std::get<Transfer>(request.order.operations.front()).amount;
+    request.command.set_body({{payment(turn)}});
     send_to_all(turn, Submit{request}, "sent a bad signature");
   }
 }
@@ -54,12 +65,11 @@ void bad_signatures(const Turn& turn) {
 void bad_tags(const Turn& turn) {
   for (std::size_t door = 0; door < turn.doors.size(); ++door) {
     const LeaseTerms& replica = turn.greetings[door]->lease.terms;
-    const TransferId id = turn.gateway.next_id++;
-    GatewayRequest request = signed_request(turn, id, {payment(turn, id, 1)});
-    ++std::get<Transfer>(request.order.operations.front()).amount;
+    GatewayRequest request = signed_calls(turn, {payment(turn)});
+    request.command.set_body({{payment(turn)}});
     request.tags.resize(turn.cluster.seats());
     const TagKey key = derive_tag_key(turn.cluster, turn.gateway.key, replica.key).value_or(TagKey{});
-    request.tags.at(replica.seat) = tag_of(key, digest_of(request.order));
+    request.tags.at(replica.seat) = tag_of(key, digest_of(request.command));
     turn.send(door, Submit{request});
     turn.count("sent a tag for the door alone");
   }
@@ -67,46 +77,50 @@ void bad_tags(const Turn& turn) {
 
 // Through every door at once, and twice within each request.
 void two_contents(const Turn& turn) {
-  const TransferId id = turn.gateway.next_id++;
-  const TransferId floor = id - limits::id_window / 2;
+  const Call first = payment(turn);
   for (std::size_t door = 0; door < turn.doors.size(); ++door) {
-    turn.send(door, Submit{signed_request(turn, floor, {payment(turn, id, 1), payment(turn, id, 2)})});
-    turn.count("sent one id with two contents");
+    std::vector<Call> calls{payment(turn), payment(turn)};
+    for (Call& call : calls) call.key = first.key;
+    ++std::get<MakeTransfer>(calls.back().operations.front()).amount;
+    turn.send(door, Submit{signed_calls(turn, std::move(calls))});
+    turn.count("sent one key with two contents");
   }
 }
 
-// Far beyond the window. Now and then the floor leaps after them, and rarely to where counters overflow.
+// It claims to have read its book far beyond the end, and to where counters overflow.
 void far_ids(const Turn& turn) {
-  const TransferId near = turn.gateway.next_id++;
-  const TransferId last = ~TransferId{0} - turn.runtime.random() % (2 * limits::id_window);
-  const u64 draw = turn.runtime.random() % 1000;
-  const TransferId floor = draw == 0 ? last : draw < 100 ? far_id + near : near;
-  const std::vector<Operation> operations{payment(turn, 2 * far_id, 1), payment(turn, far_id + near, 1),
-                                          payment(turn, last, 1), ReadNextId{}};
-  send_to_all(turn, Submit{signed_request(turn, floor, operations)}, "sent a far id");
+  std::vector<Call> calls;
+  for (const TransferId read_to : {far_id, far_id + turn.gateway.last_id, ~TransferId{0}})
+    calls.emplace_back(payment(turn)).read_to = read_to;
+  send_to_all(turn, Submit{signed_calls(turn, std::move(calls))}, "sent a far id");
 }
 
 // Valid requests of the largest, a middling and the smallest size, and every kind of query.
 void flood(const Turn& turn) {
   const GatewayId gateway = turn.gateway.id;
-  const TransferId id = turn.gateway.next_id++;
-  const std::vector<Operation> reads(limits::operations_per_request, ReadNextId{});
-  send_to_all(turn, Submit{signed_request(turn, 0, reads)}, "sent the largest request");
-  send_to_all(turn, Submit{signed_request(turn, 0, {reads.begin(), reads.begin() + middling_operations})},
-              "sent a middling request");
-  send_to_all(turn, Submit{signed_request(turn, id, {payment(turn, id, 1)})}, "sent a transfer");
-  send_to_all(turn, signed_query(turn, FindVerdict{2 * id, gateway, id / 2, 1}), "sent a query");
+  const TransferId old_id = turn.gateway.last_id / 2;
+  const u64 query = turn.runtime.random();
+  const std::vector<LedgerRead> reads(limits::operations_per_request, ReadMember{});
+  send_to_all(turn, Submit{signed_request(turn, {.reads = reads})}, "sent the largest request");
   send_to_all(turn,
-              signed_query(
-                  turn, WalkAccount{2 * id + 1, gateway, own_account(turn), 0, limits::entries_per_query, 1}),
+              Submit{signed_request(turn, {.reads = {reads.begin(), reads.begin() + middling_operations}})},
+              "sent a middling request");
+  send_to_all(turn, Submit{signed_calls(turn, {payment(turn)})}, "sent a transfer");
+  send_to_all(turn, signed_query(turn, FindVerdict{query, gateway, gateway, old_id, 1}), "sent a query");
+  send_to_all(
+      turn,
+      signed_query(turn, WalkAccount{query + 1, gateway, own_account(turn), 0, limits::entries_per_query, 1}),
+      "sent a query");
+  send_to_all(turn,
+              signed_query(turn, ReadPage{query + 2, {gateway, FeedAfter{old_id}, PageQuery::max_entries}}),
               "sent a query");
-  for (std::size_t count = 0; count < probes_per_turn; ++count) send_to_all(turn, Probe{id}, "sent a probe");
+  for (std::size_t count = 0; count < probes_per_turn; ++count)
+    send_to_all(turn, Probe{query}, "sent a probe");
 }
 
 // To a door they look like a busy member's. The tags are false, so each replica checks each signature.
 void single_transfers(const Turn& turn) {
-  const TransferId id = turn.gateway.next_id++;
-  GatewayRequest request = signed_request(turn, id, {payment(turn, id, 1)});
+  GatewayRequest request = signed_calls(turn, {payment(turn)});
   request.tags.resize(turn.cluster.seats());
   send_to_all(turn, Submit{request}, "sent a transfer");
 }
@@ -130,6 +144,13 @@ constexpr Mischief kinds[] = {
 };
 
 }  // namespace
+
+void StolenGateway::learn(const GatewayResult& result) {
+  admissions = std::max(admissions, result.admissions);
+  for (const ReadResult& read : result.reads) {
+    if (const auto* book = std::get_if<BookReading>(&read)) last_id = std::max(last_id, book->last_id);
+  }
+}
 
 std::span<const Mischief> all_mischief() {
   return kinds;

@@ -11,7 +11,11 @@ namespace keelhold::attack {
 struct StolenGateway {
   GatewayId id = 0;
   SigningKey key;
-  TransferId next_id = 0;
+  // What its calls must name, by the answers so far.
+  u64 admissions = 0;
+  TransferId last_id = 0;
+
+  void learn(const GatewayResult& result);
 };
 
 // One turn of one stolen gateway.

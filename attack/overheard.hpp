@@ -20,8 +20,9 @@ class Overheard {
 
   void listen(const Request& heard) {
     const auto* request = as<GatewayRequest>(heard);
-    if (request == nullptr || request->order.operations.empty() ||
-        as<Transfer>(request->order.operations.front()) == nullptr)
+    CommandBody body;
+    if (request == nullptr || !read_body(request->command, body) || body.calls.empty() ||
+        as<MakeTransfer>(body.calls.front().operations.front()) == nullptr)
       return;
     // Replacing at random keeps some of every age.
     if (transfers_.size() < most_kept) return transfers_.push_back(*request);

@@ -10,27 +10,31 @@ bool is_foreign(const Opening& opening, GatewayId gateway, AccountId account) {
   return account % opening.institutions != gateway % opening.institutions;
 }
 
-bool is_possible(const Opening& opening, GatewayId gateway, const Transfer& transfer, Outcome outcome) {
-  if (transfer.amount == 0 || transfer.debit == transfer.credit) return outcome == Outcome::invalid;
-  if (transfer.debit >= opening.accounts || transfer.credit >= opening.accounts) return true;
-  if (is_foreign(opening, gateway, transfer.debit)) return outcome == Outcome::forbidden;
-  return outcome == Outcome::ok || outcome == Outcome::insufficient_funds;
+bool is_possible(const Opening& opening, const Row& transfer, Verdict verdict) {
+  if (verdict == Verdict::member_suspended) return true;  // it comes before every other reason
+  if (transfer.amount == 0 || transfer.a == transfer.b) return verdict == Verdict::invalid;
+  if (transfer.a >= opening.accounts || transfer.b >= opening.accounts) return true;
+  if (is_foreign(opening, transfer.gateway, transfer.a)) return verdict == Verdict::forbidden;
+  // Members and operators may block accounts, and set caps, while the load runs.
+  constexpr std::array possible{Verdict::ok,
+                                Verdict::insufficient_funds,
+                                Verdict::debit_blocked,
+                                Verdict::exceeds_net_debit_cap,
+                                Verdict::credit_closed,
+                                Verdict::credit_blocked};
+  return std::ranges::find(possible, verdict) != possible.end();
 }
 
 }  // namespace
 
-Expected<> check(const Opening& opening, GatewayId gateway, const Knowledge& known,
-                 const TransferReply& reply) {
+Expected<> check(const Opening& opening, const Row& row, const Knowledge& known, const Decision& decision) {
   const auto wrong = [&](std::string_view why) {
-    return failure("wrong answer to gateway {}'s id {}: {} at position {}, {}", gateway, reply.transfer.id,
-                   reply.fate == Fate::decided ? to_string(reply.outcome) : to_string(reply.fate),
-                   reply.position, why);
+    return failure("wrong answer to gateway {}'s id {}: {} at position {}, {}", row.gateway, decision.id,
+                   to_string(decision.verdict), decision.position, why);
   };
-  if (reply.fate != Fate::decided) return wrong("though the id was fresh");
-  if (!is_possible(opening, gateway, reply.transfer, reply.outcome))
-    return wrong("against the ledger's rules");
-  if (reply.position < known.journal_at_least) return wrong("before what the gateway had already seen");
-  if (known.first_verdict != no_position && reply.position != known.first_verdict) {
+  if (!is_possible(opening, row, decision.verdict)) return wrong("against the ledger's rules");
+  if (decision.position < known.journal_at_least) return wrong("before what the gateway had already seen");
+  if (known.first_verdict != no_position && decision.position != known.first_verdict) {
     return wrong("though it was decided elsewhere before");
   }
   return {};
@@ -39,14 +43,14 @@ Expected<> check(const Opening& opening, GatewayId gateway, const Knowledge& kno
 Expected<> check(const Opening& opening, const Row& row, const Knowledge& known, const AccountReply& reply) {
   const auto wrong = [&](std::string_view why) {
     return failure("wrong answer to gateway {}'s read of account {}: {} at position {}, {}", row.gateway,
-                   row.a, to_string(reply.outcome), reply.position, why);
+                   row.a, to_string(reply.verdict), reply.position, why);
   };
-  const Outcome due = is_foreign(opening, row.gateway, row.a) ? Outcome::forbidden : Outcome::ok;
-  if (row.a < opening.accounts && reply.outcome != due) return wrong("against the ledger's rules");
+  const Verdict due = is_foreign(opening, row.gateway, row.a) ? Verdict::forbidden : Verdict::ok;
+  if (row.a < opening.accounts && reply.verdict != due) return wrong("against the ledger's rules");
   if (reply.position < known.journal_at_least) return wrong("before what the gateway had already seen");
   Position newer = reply.position;
   for (const auto& [position, entry] : reply.lines) {
-    if (position >= newer || entry.outcome != Outcome::ok ||
+    if (position >= newer || entry.verdict != Verdict::ok ||
         (entry.debit != row.a && entry.credit != row.a)) {
       return wrong("with a line that is not on its statement");
     }
@@ -66,7 +70,7 @@ void append_line(fmt::memory_buffer& record, const RecordLine& line) {
   }
   fmt::format_to(out, FMT_COMPILE("{},{},{},{},{},{},{},{},{},{},{},"), row.at_us, line.sent_us, line.done_us,
                  row.gateway, op, line.id, row.a, row.b, row.amount, to_string(*line.outcome), line.position);
-  if (line.read != nullptr && line.outcome == Outcome::ok) {
+  if (line.read != nullptr && line.outcome == Verdict::ok) {
     if (row.op == Op::balance) fmt::format_to(out, "{}", line.read->balance);
     std::string_view separator;
     for (const StatementLine& listed : line.read->lines) {

@@ -13,8 +13,14 @@ struct Knowledge {
   Position first_verdict = no_position;  // for a resend
 };
 
-Expected<> check(const Opening& opening, GatewayId gateway, const Knowledge& known,
-                 const TransferReply& reply);
+// Of one transfer.
+struct Decision {
+  TransferId id = 0;
+  Position position = 0;
+  Verdict verdict = Verdict::ok;
+};
+
+Expected<> check(const Opening& opening, const Row& row, const Knowledge& known, const Decision& decision);
 Expected<> check(const Opening& opening, const Row& row, const Knowledge& known, const AccountReply& reply);
 
 // One line of a record. For a resend, `row` holds the contents of the transfer that it repeats.
@@ -23,7 +29,7 @@ struct RecordLine {
   TransferId id = 0;
   u64 sent_us = 0;
   u64 done_us = 0;
-  std::optional<Outcome> outcome;
+  std::optional<Verdict> outcome;
   Position position = 0;
   const AccountReply* read = nullptr;
 };

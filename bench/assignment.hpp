@@ -4,7 +4,7 @@
 
 namespace keelhold::bench {
 
-// Which thread (a driver) sends for which gateways, and which process it runs in. Each driver serves one
+// Which driver sends for which gateways, and which process it runs in. Each driver serves one
 // member, so that a member whose rows come faster than they can be sent delays only itself.
 struct Assignment {
   // With more members than this, they share drivers, and are not reported apart.

@@ -12,6 +12,20 @@ void raise_to(SharedCount& highest, u64 value) {
   }
 }
 
+void AnswerTimes::note(Position position, u64 now_us) {
+  Slot& slot = slots_[position % slots_.size()];
+  if (slot.end > position) return;
+  slot.time_us = now_us;
+  slot.end = position + 1;
+}
+
+u64 AnswerTimes::of(Position position) const {
+  const Slot& slot = slots_[position % slots_.size()];
+  if (slot.end <= position) return no_time_us;
+  const u64 time_us = slot.time_us;
+  return slot.end == position + 1 ? time_us : 0;
+}
+
 Expected<std::shared_ptr<Board>> Board::create(std::size_t drivers) {
   if (drivers > most_drivers) return failure("a run has at most {} threads", most_drivers);
   const std::size_t bytes = sizeof(Board) + drivers * sizeof(Details);

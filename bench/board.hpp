@@ -36,7 +36,24 @@ struct alignas(64) Tally {
 struct Details {
   Histogram::Counts lags;
   std::array<Histogram::Counts, kind_names.size()> waits;
+  Histogram::Counts event_delays;
   StageTable stages;
+};
+
+// When the payers of the last million entries had their answers.
+class AnswerTimes {
+ public:
+  void note(Position position, u64 now_us);
+  // no_time_us if there has been no answer yet. For an entry that is no longer kept, the start of the run.
+  u64 of(Position position) const;
+
+ private:
+  struct Slot {
+    SharedCount end;  // the position after the entry's
+    SharedCount time_us;
+  };
+
+  std::array<Slot, std::size_t{1} << 20> slots_;
 };
 
 // The memory that all of a run's processes share. Times are microseconds since the run's start, on the
@@ -71,6 +88,7 @@ class Board {
   SharedCount last_due_us;
   SharedCount last_answer_us;
   SharedCount longest_gap_us;
+  AnswerTimes answer_times;  // only if anybody follows
 
  private:
   Board(std::size_t drivers, Details* details) : drivers_(drivers), details_(details) {}

@@ -14,6 +14,9 @@ constexpr u64 read_ahead_us = 2'000'000;
 // Only beyond this many unsent rows, which take 1.3 GB, does a driver that has fallen behind hold up others.
 constexpr u64 unsent_rows_max = 32'000'000;
 
+// In each process, for members that flood.
+constexpr std::size_t spare_threads = 3;
+
 [[noreturn]] void run_process(const Setting& setting, std::map<std::size_t, RowReader> queues) {
   const Assignment& assignment = setting.assignment;
   Handshaker handshaker(std::max<std::size_t>(assignment.busy_threads / assignment.processes / 2, 1),
@@ -28,11 +31,9 @@ constexpr u64 unsent_rows_max = 32'000'000;
     }
     drivers.emplace_back(setting, driver, std::move(rows), std::move(*sent_log), handshaker, headers);
   }
-  std::vector<std::thread> threads;
-  threads.reserve(drivers.size());
-  for (Driver& driver : drivers)
-    threads.push_back(start_thread("driver", Priority::normal, [&] { driver.run(); }));
-  for (std::thread& thread : threads) thread.join();
+  std::vector<DriverPool::Job> jobs;
+  std::ranges::transform(drivers, std::back_inserter(jobs), &Driver::job);
+  DriverPool::run(std::move(jobs), assignment.busy_threads / assignment.processes + spare_threads);
   ::_exit(EXIT_SUCCESS);
 }
 

@@ -2,9 +2,15 @@
 
 namespace keelhold::bench {
 
-Gateway& Fleet::add(GatewayId id, const SigningKey& key, TransferId first_id, bool is_impatient) {
+PayerOptions Fleet::payer_options(BookId book) {
+  // The driver has a limit of its own.
+  return {
+      .book = book, .reach = max_key_lead + 1s, .has_only_new_keys = true, .max_operations = ~std::size_t{0}};
+}
+
+Gateway& Fleet::add(GatewayId id, const SigningKey& key, bool is_impatient) {
   const std::size_t index = members_.size();
-  Member& member = members_.emplace_back(*this, id, key, first_id, is_impatient);
+  Member& member = members_.emplace_back(*this, id, key, is_impatient);
   if (is_impatient) member.impatience->attach(member.gateway);
   wakes_.push_back(never);
   member.sockets.attach(member.logic(), [this, index] { use(index); });
@@ -15,6 +21,11 @@ Gateway& Fleet::use(std::size_t index) {
   Member& member = members_[index];
   if (!std::exchange(member.is_stirred, true)) stirred_.push_back(index);
   return member.gateway;
+}
+
+void Fleet::pay(std::size_t index, PayRequest request, BookPayer::OnAnswer done) {
+  use(index);
+  members_[index].payer.pay(std::move(request), never, std::move(done));
 }
 
 u64 Fleet::operations_resent() const {
@@ -43,7 +54,9 @@ Time Fleet::poll() {
   for (const std::size_t index : std::exchange(stirred_, {})) {
     Member& member = members_[index];
     member.is_stirred = false;
+    runtime_.frozen = loop_.now();
     wakes_[index] = member.logic().poll();
+    runtime_.frozen.reset();
     earliest_wake_ = std::min(earliest_wake_, wakes_[index]);
   }
   return earliest_wake_;

@@ -39,4 +39,16 @@ u64 Histogram::percentile(double share) const {
   return 0;
 }
 
+void SmallHistogram::add_to_bucket(std::size_t bucket, u64 count) {
+  constexpr std::size_t max_unsorted = 2048;
+  if (unsorted_.size() + count > max_unsorted) return sorted_.add_to_bucket(bucket, count);
+  unsorted_.insert(unsorted_.end(), count, static_cast<u16>(bucket));
+}
+
+const Histogram& SmallHistogram::whole() {
+  for (const u16 bucket : unsorted_) sorted_.add_to_bucket(bucket, 1);
+  unsorted_.clear();
+  return sorted_;
+}
+
 }  // namespace keelhold::bench

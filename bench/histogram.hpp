@@ -35,4 +35,16 @@ class Histogram {
   u64 count_ = 0;
 };
 
+// For each of very many gateways, most of which send little. A Histogram takes kilobytes from its first value
+// on.
+class SmallHistogram {
+ public:
+  void add_to_bucket(std::size_t bucket, u64 count);
+  const Histogram& whole();
+
+ private:
+  std::vector<u16> unsorted_;  // a bucket for each value that is not in `sorted_` yet
+  Histogram sorted_;
+};
+
 }  // namespace keelhold::bench

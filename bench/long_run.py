@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""Offers load to a cluster that already runs, on any number of machines, while one seat is attacked.
+"""Offers load to a cluster that already runs, on any number of machines, while seats are attacked.
 
 It only takes notes, into --out. summarise_long_run.py turns them into tables, and plot_long_run.py draws those.
+Flags that this does not know go to `keelhold bench`.
 """
 
 import argparse
@@ -26,8 +27,10 @@ def watch(keelhold, path, done):
             note(notes, **json.loads(status.stdout))
 
 
-def attack(keelhold, seat, schedule, path, done):
+def attack(keelhold, seat, schedule, start_at, path, done):
     """Each kind for its seconds, and the last until the load ends."""
+    if done.wait(start_at - time.time()):
+        return
     with open(path, "w") as notes:
         for turn, (kind, seconds) in enumerate(schedule, start=1):
             started = time.time()
@@ -35,14 +38,14 @@ def attack(keelhold, seat, schedule, path, done):
             with subprocess.Popen(command, stdout=subprocess.PIPE) as attacker:
                 done.wait(seconds if turn < len(schedule) else None)
                 attacker.terminate()
-                note(notes, **{"started": started, "kind": kind} | json.loads(attacker.stdout.read()))
+                note(notes, **{"started": started, "seat": seat, "kind": kind} | json.loads(attacker.stdout.read()))
             if done.is_set():
                 return
 
 
-def offer(keelhold, options):
+def offer(keelhold, options, more_flags):
     command = keelhold("bench", "--rate", options.rate, "--seconds", options.seconds, "--start-at", options.start_at,
-                       "--parts", options.parts, "--part", options.part,
+                       "--parts", options.parts, "--part", options.part, *more_flags,
                        "--timeline", options.out / "timeline.csv", *(["--record", options.record] if options.record else []))
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
         with open(options.out / "progress.jsonl", "w") as notes:
@@ -54,8 +57,9 @@ def offer(keelhold, options):
     return bench.returncode
 
 
-def parse_schedule(text):
-    return [(kind, float(seconds)) for kind, seconds in (turn.split(":") for turn in text.split(","))]
+def parse_attacks(text):
+    seat, turns = text.split("=")
+    return int(seat), [(kind, float(seconds)) for kind, seconds in (turn.split(":") for turn in turns.split(","))]
 
 
 def main():
@@ -69,9 +73,9 @@ def main():
     parser.add_argument("--parts", type=int, default=1, help="machines that share the load")
     parser.add_argument("--part", type=int, default=0, help="part 0 also watches and attacks")
     parser.add_argument("--record", metavar="FILE", help="for keelhold-check; 8 GB an hour at peak")
-    parser.add_argument("--seat", default="1", help="the hostile one")
-    parser.add_argument("--attacks", type=parse_schedule, default=[], metavar="KIND:SECONDS,...")
-    options = parser.parse_args()
+    parser.add_argument("--attacks", type=parse_attacks, action="append", default=[], metavar="SEAT=KIND:SECONDS,...",
+                        help="from when the load begins; repeat it for each hostile seat")
+    options, more_flags = parser.parse_known_args()
 
     def keelhold(command, *flags):
         return [str(word) for word in (options.keelhold, command, "--dir", options.dir, "--json", *flags)]
@@ -80,10 +84,11 @@ def main():
     done = threading.Event()
     if options.part == 0:
         threading.Thread(target=watch, args=(keelhold, options.out / "status.jsonl.gz", done)).start()
-        threading.Thread(target=attack,
-                         args=(keelhold, options.seat, options.attacks, options.out / "attacks.jsonl", done)).start()
+        for seat, schedule in options.attacks:
+            threading.Thread(target=attack,
+                             args=(keelhold, seat, schedule, options.start_at, options.out / f"attacks{seat}.jsonl", done)).start()
     try:
-        return offer(keelhold, options)
+        return offer(keelhold, options, more_flags)
     finally:
         done.set()
 

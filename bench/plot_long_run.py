@@ -13,7 +13,7 @@ matplotlib.use("Agg")
 from matplotlib import pyplot  # noqa: E402
 
 BLUE, GREY, RED, GREEN = "#1f5fa8", "#8a8f98", "#b3261e", "#2e7d5b"
-P99_TARGET_MS = 100
+P99_TARGET_MS = 150
 
 
 def read_table(path):
@@ -26,12 +26,13 @@ def minutes(text):
 
 
 def draw_attacks(axes, attacks):
+    seats = sorted({attack["seat"] for attack in attacks})
     for turn, attack in enumerate(attacks):
         first, end = minutes(attack["from_s"]), minutes(attack["to_s"])
-        axes.axvspan(first, end, color=RED, alpha=0.12 if turn % 2 == 0 else 0.25, linewidth=0)
-        axes.text((first + end) / 2, 0.5, attack["kind"], ha="center", va="center", fontsize=8,
-                  rotation=90 if end - first < 5 else 0)
-    axes.set(ylabel="Hostile\nseat", yticks=[])
+        row = seats.index(attack["seat"])
+        axes.barh(row, end - first, left=first, color=RED, alpha=0.12 if turn % 2 == 0 else 0.25)
+        axes.text((first + end) / 2, row, attack["kind"].replace("-", "-\n"), ha="center", va="center", fontsize=7)
+    axes.set(ylabel="Hostile", yticks=range(len(seats)), yticklabels=[f"Seat {seat}" for seat in seats])
 
 
 def draw_waits(rate_axes, wait_axes, seconds):

@@ -12,7 +12,6 @@ namespace {
 
 // Lets the first rows reach their drivers before they are due.
 constexpr Duration head_start = 50ms;
-constexpr Duration claim_patience = 2s;
 
 Expected<Descriptor> create_output(const std::filesystem::path& path) {
   if (path.empty()) return Descriptor();
@@ -87,10 +86,6 @@ Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOp
   // Read first, so that a short trace with a flaw is refused before any of it is sent.
   auto first_rows = source.next_chunk();
   KEELHOLD_TRY(first_rows);
-  const auto claim = local.claim(0, gateways, claim_patience);
-  KEELHOLD_TRY(claim);
-  const auto first_id = local.reserve_block();
-  KEELHOLD_TRY(first_id);
   const auto record = create_output(options.record);
   KEELHOLD_TRY(record);
   auto timeline = create_output(options.timeline);
@@ -100,8 +95,8 @@ Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOp
   KEELHOLD_TRY(shared);
   Board& board = **shared;
 
-  offer({local, assignment, *first_id, board, *record, options.is_impatient}, source, std::move(first_rows),
-        std::move(*timeline), options.start);
+  offer({local, assignment, board, *record, options.is_impatient, options.followers, options.hold_percent},
+        source, std::move(first_rows), std::move(*timeline), options.start);
   if (board.has_failed()) return tl::unexpected(board.reason());
   return summarise(board, assignment);
 }

@@ -12,6 +12,8 @@ struct RunOptions {
   double calls_per_second = 0;  // at most, if that is known
   // See Impatience, and `--impatient` in src/cli/bench.cpp for why it is off and when to turn it on.
   bool is_impatient = false;
+  u64 hold_percent = 0;
+  GatewayId followers = 0;  // the gateways below this number follow their feeds
   Part part;
   std::optional<Time> start;  // if none, as soon as the gateways are connected
 };

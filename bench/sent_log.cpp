@@ -29,21 +29,38 @@ Expected<> SentLog::append(std::size_t gateway, const Sent& sent) {
   return {};
 }
 
-void SentLog::set_position(std::size_t gateway, u64 index, Position position) {
-  History& history = histories_[gateway];
-  if (index / block_entries == history.block_offsets.size())
-    history.newest[index % block_entries].position = position;
+std::optional<off_t> SentLog::History::offset_of(u64 index) const {
+  if (index / block_entries == block_offsets.size()) return std::nullopt;
+  return static_cast<off_t>(block_offsets[index / block_entries] + index % block_entries * sizeof(Sent));
 }
 
-Expected<Sent> SentLog::at(std::size_t gateway, u64 index) const {
-  const History& history = histories_[gateway];
-  if (index / block_entries == history.block_offsets.size()) return history.newest[index % block_entries];
-  const u64 offset = history.block_offsets[index / block_entries] + index % block_entries * sizeof(Sent);
-  Sent sent;
-  if (::pread(file_.get(), &sent, sizeof sent, static_cast<off_t>(offset)) != sizeof sent) {
-    return system_failure("cannot read the log of sent transfers");
+Expected<> SentLog::replace(std::size_t gateway, u64 index, const Sent& sent) {
+  History& history = histories_[gateway];
+  const auto offset = history.offset_of(index);
+  if (!offset) {
+    history.newest[index % block_entries] = sent;
+  } else if (::pwrite(file_.get(), &sent, sizeof sent, *offset) != sizeof sent) {
+    return system_failure("cannot write the log of sent transfers");
   }
-  return sent;
+  return {};
+}
+
+Expected<std::vector<Sent>> SentLog::read(std::size_t gateway, u64 first, std::size_t count) const {
+  const History& history = histories_[gateway];
+  std::vector<Sent> all(count);
+  for (std::span rest(all); !rest.empty();) {
+    const auto part = rest.first(std::min(rest.size(), block_entries - first % block_entries));
+    const auto offset = history.offset_of(first);
+    if (!offset) {
+      std::copy_n(&history.newest[first % block_entries], part.size(), part.begin());
+    } else if (std::cmp_not_equal(::pread(file_.get(), part.data(), part.size_bytes(), *offset),
+                                  part.size_bytes())) {
+      return system_failure("cannot read the log of sent transfers");
+    }
+    first += part.size();
+    rest = rest.subspan(part.size());
+  }
+  return all;
 }
 
 }  // namespace keelhold::bench

@@ -8,14 +8,18 @@
 namespace keelhold::bench {
 
 struct Sent {
-  TransferId id = 0;  // zero if it never went out
   AccountId debit = 0;
   AccountId credit = 0;
   Amount amount = 0;
-  Position position = no_position;  // if its verdict came while it was among the newest
+  Time date;      // of its call's key; zero if it never went out
+  u32 index = 0;  // in its call
+  u32 count = 1;
+  // In the first of a call, once that is answered.
+  TransferId id = 0;
+  Position position = no_position;
 };
 
-// Every transfer of some gateways, so that a resend of any depth finds its contents. All but each gateway's
+// Every transfer of some gateways, so that a resend of any depth finds its call. All but each gateway's
 // newest are in a nameless file.
 class SentLog {
  public:
@@ -23,15 +27,18 @@ class SentLog {
 
   u64 size(std::size_t gateway) const;
   Expected<> append(std::size_t gateway, const Sent& sent);
-  void set_position(std::size_t gateway, u64 index, Position position);
-  Expected<Sent> at(std::size_t gateway, u64 index) const;
+  Expected<> replace(std::size_t gateway, u64 index, const Sent& sent);
+  Expected<std::vector<Sent>> read(std::size_t gateway, u64 first, std::size_t count) const;
 
  private:
-  static constexpr std::size_t block_entries = 128;
+  static constexpr std::size_t block_entries = 64;
 
   struct History {
     std::vector<u64> block_offsets;
     std::vector<Sent> newest;
+
+    // Nothing if it is among the newest.
+    std::optional<off_t> offset_of(u64 index) const;
   };
 
   SentLog(Descriptor file, std::size_t gateways) : file_(std::move(file)), histories_(gateways) {}

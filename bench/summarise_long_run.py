@@ -10,7 +10,7 @@ import gzip
 import json
 from collections import defaultdict
 from pathlib import Path
-from statistics import median
+from statistics import mean, median
 
 SUMS = ("offered", "answered", "unknown", "sends", "doors_blamed", "false_answers_caught")
 WORST = ("p50_ms", "p99_ms", "p999_ms", "max_ms", "worst_gateway_p99_ms", "longest_gap_ms", "longest_lag_ms")
@@ -22,6 +22,8 @@ def read_notes(path):
 
 
 def write_table(path, rows):
+    if not rows:
+        return
     with open(path, "w", newline="") as file:
         table = csv.DictWriter(file, rows[0], lineterminator="\n")
         table.writeheader()
@@ -38,10 +40,10 @@ def waits(parts):
 
 def attacks(part, start, seconds):
     rows = []
-    for note in read_notes(part / "attacks.jsonl"):
+    for note in (note for path in sorted(part.glob("attacks*.jsonl")) for note in read_notes(path)):
         first, end = max(0, round(note["started"] - start)), min(len(seconds), round(note["time"] - start))
         p99s = [second["p99_ms"] for second in seconds[first:end]]
-        rows.append({"kind": note["kind"], "from_s": first, "to_s": end, "replicas_taken": note["replicas"],
+        rows.append({"seat": note["seat"], "kind": note["kind"], "from_s": first, "to_s": end, "replicas_taken": note["replicas"],
                      "vaults_taken": note["vaults"], "acts": note["acts"],
                      "median_second_p99_ms": round(median(p99s), 1), "worst_second_p99_ms": max(p99s)})
     return rows
@@ -85,13 +87,26 @@ def rebuild_figures(disks, end_s):
     return {"rebuilds_seen": len(seen),
             "on_the_same_host": sum(old["host"] == new["host"] for old, new in seen),
             "with_the_same_variant": sum(old["variant"] == new["variant"] for old, new in seen),
-            "start_to_old_disk_wiped_s": {"median": round(median(took), 1), "longest": round(max(took), 1)},
+            "start_to_old_disk_wiped_s": {"median": round(median(took), 1), "longest": round(max(took), 1)} if took else None,
             "longest_life_of_a_disk_s": round(max((disk["wiped_by_s"] or end_s) - disk["started_s"] for disk in disks), 1)}
+
+
+def cores(machines, start, end):
+    """From machine.py's notes: what each program took on each machine while the load ran."""
+    rows = []
+    for machine in machines:
+        looks = [note["cores"] for note in read_notes(machine / "use.jsonl") if start < note["time"] <= end]
+        for program in sorted({program for look in looks for program in look}):
+            used = [look.get(program, 0) for look in looks]
+            if mean(used) >= 0.01:
+                rows.append({"machine": machine.name, "program": program, "mean": round(mean(used), 2), "most": max(used)})
+    return rows
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("parts", nargs="+", type=Path, help="part 0 first")
+    parser.add_argument("--machines", nargs="+", type=Path, default=[], help="the folders of machine.py's notes")
     parser.add_argument("--out", required=True, type=Path)
     options = parser.parse_args()
 
@@ -109,6 +124,7 @@ def main():
     write_table(options.out / "waits.csv", seconds)
     write_table(options.out / "attacks.csv", attacks(options.parts[0], start, seconds))
     write_table(options.out / "disks.csv", disks)
+    write_table(options.out / "cores.csv", cores(options.machines, start, start + len(seconds)))
     (options.out / "summary.json").write_text(json.dumps(summary, indent=1) + "\n")
 
 

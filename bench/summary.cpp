@@ -40,10 +40,12 @@ Summary summarise(Board& board, const Assignment& assignment) {
   Group all;
   std::map<InstitutionId, Group> members;
   std::array<Durations, kind_names.size()> kinds;
+  Durations events;
   const auto stages = std::make_unique<StageTable>();
   for (std::size_t driver = 0; driver < assignment.drivers(); ++driver) {
     const Tally& tally = board.tallies()[driver];
     const Details& details = board.details()[driver];
+    events.add(details.event_delays, no_time_us);
     if (tally.offered == 0) continue;
     all.add(tally, details);
     if (!assignment.members.empty()) members[assignment.members[driver]].add(tally, details);
@@ -62,6 +64,7 @@ Summary summarise(Board& board, const Assignment& assignment) {
                   .max_us = all.waits.max_us,
                   .longest_gap_us = board.longest_gap_us,
                   .lag = all.lags.percentiles(),
+                  .events = events.percentiles(),
                   .traced = stages->transfers(),
                   .stages = stages->summarise()};
   std::ranges::transform(kinds, summary.kinds.begin(), &Durations::percentiles);

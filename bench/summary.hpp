@@ -32,6 +32,7 @@ struct Summary {
   u64 longest_gap_us = 0;
   Percentiles lag;  // from due until handed to the client library: the load generator's own share of a wait
   std::array<Percentiles, kind_names.size()> kinds;
+  Percentiles events;                  // from a payment's answer to its payee's event
   std::vector<MemberSummary> members;  // those that had rows
   u64 traced = 0;                      // transfers
   std::vector<StageSummary> stages;

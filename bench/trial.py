@@ -3,6 +3,7 @@
 
 Prints one JSON object: bench's figures, what the processes used, and what the rebuilds did. Flags that it
 does not know go to `keelhold up`, such as --rebuild-period 20s or --history 5GB.
+KEELHOLD_BUILD names another build directory, such as an earlier release's.
 """
 
 import argparse
@@ -32,6 +33,7 @@ def parse_options():
     parser.add_argument("--replicas", type=int, default=4)
     parser.add_argument("--accounts", type=int, default=2_000_000)
     parser.add_argument("--gateways", type=int, default=6000)
+    parser.add_argument("--institutions", type=int, default=40)
     parser.add_argument("--rate", type=int, default=30_000)
     parser.add_argument("--seconds", type=int, default=30)
     parser.add_argument("--batch", type=int, default=1)
@@ -45,6 +47,9 @@ def parse_options():
     # Shows that the answers were right, as well as quick. Off, because recording and auditing take time; turn it on for any
     # run with faults. That time was not measured here. See journal/checking-records.md.
     parser.add_argument("--check", action="store_true", help="audit, and check every answer against the model")
+    # Shows what the disk that all seats share costs. Off, because syncs then do nothing; turn it on only beside a run
+    # without it. See journal/sockets-on-the-voting-thread.md.
+    parser.add_argument("--in-memory", action="store_true", help="put every seat's disk in /dev/shm")
     parser.add_argument("--timeline", type=Path, metavar="FILE")
     parser.add_argument("--logs", type=Path, metavar="DIR", help="keep the cluster's logs here")
     # Shows the run as it goes. Off, because scripts read the output; turn it on when watching. No gain was measured, and no
@@ -95,10 +100,10 @@ def check(cluster, record):
 def main():
     options = parse_options()
     actions = options.before + [action for _, action in options.steps]
-    institutions = 40
+    institutions = options.institutions
     spare = STOLEN_GATEWAYS * institutions if any(action.startswith("steal:") for action in actions) else 0
     shape = Shape(options.accounts, options.gateways + spare, institutions, opening_balance=1_000_000)
-    with tempfile.TemporaryDirectory(prefix="keelhold-trial-") as home:
+    with tempfile.TemporaryDirectory(prefix="keelhold-trial-", dir="/dev/shm" if options.in_memory else None) as home:
         cluster = Cluster(Path(home), shape, options.replicas)
         script = Script(cluster, options.gateways)
         try:

@@ -2,11 +2,13 @@
 
 #include <cmath>
 
+#include "protocol/call.hpp"
+
 namespace keelhold::bench {
 namespace {
 
 constexpr u32 gateways_per_hot_one = 500;
-constexpr u64 hot_gateway_percent = 10;
+constexpr u64 payout_gateways = 4;
 constexpr u64 payroll_transfers = 5000;
 constexpr u64 statement_percent = 1;
 constexpr u64 resend_percent = 1;
@@ -29,7 +31,8 @@ Workload::Workload(const Opening& opening, const Load& load, u64 seed)
       load_(load),
       random_(seed),
       total_rows_(static_cast<u64>(std::llround(load.rows_until(load.seconds)))),
-      hot_gateways_(opening.gateways / gateways_per_hot_one + 1),
+      hot_gateways_(load.traffic.hot_gateways > 0 ? load.traffic.hot_gateways
+                                                  : opening.gateways / gateways_per_hot_one + 1),
       hot_accounts_(load.traffic.hot_accounts),
       transfers_(opening.gateways) {
   for (GatewayId& gateway : hot_gateways_) gateway = static_cast<GatewayId>(below(opening.gateways));
@@ -48,7 +51,11 @@ u64 Workload::next_time_us() {
   const double burst_length = load_.traffic.burst_length;
   // A payroll file leaves no hole in the stream of other calls.
   const u64 paced_rows = load_.traffic.has_payrolls ? 2 * (rows_made_ - payroll_rows_made_) : rows_made_;
-  const double even = load_.second_of(static_cast<double>(paced_rows) + unit(random_));
+  double even = load_.second_of(static_cast<double>(paced_rows) + unit(random_));
+  if (load_.traffic.is_wave) {
+    const double done = std::min(even / load_.seconds, 1.0);
+    even = load_.seconds * (done < 0.5 ? std::sqrt(done / 2) : 1 - std::sqrt((1 - done) / 2));
+  }
   const auto second = static_cast<u64>(even);
   if (burst_second_ != second) burst_start_ = unit(random_) * (1 - burst_rows);
   burst_second_ = second;
@@ -80,10 +87,28 @@ Row Workload::transfer(u64 at_us, GatewayId gateway) {
   return row;
 }
 
-void Workload::add_arrival(std::vector<Row>& rows) {
-  const u64 at_us = next_time_us();
-  const GatewayId gateway = percent(hot_gateway_percent) ? hot_gateways_[below(hot_gateways_.size())]
-                                                         : static_cast<GatewayId>(below(opening_.gateways));
+u64 Workload::next_payout_us() const {
+  if (load_.payout_rate == 0) return ~u64{0};
+  return static_cast<u64>(1e6 * static_cast<double>(payout_calls_made_ * limits::operations_per_call) /
+                          load_.payout_rate);
+}
+
+// Small amounts, to accounts all over the ledger.
+void Workload::add_payout(std::vector<Row>& rows) {
+  const u64 at_us = next_payout_us();
+  const u64 senders = std::min<u64>(payout_gateways, (opening_.gateways - 1) / opening_.institutions + 1);
+  const auto gateway = static_cast<GatewayId>(payout_calls_made_++ % senders * opening_.institutions);
+  const AccountId debit = own_account(gateway);
+  for (std::size_t made = 0; made < limits::operations_per_call; ++made)
+    rows.push_back({at_us, gateway, Op::transfer, debit, below(opening_.accounts),
+                    1 + below(opening_.balance / 10'000 + 1)});
+  transfers_[gateway] += limits::operations_per_call;
+}
+
+void Workload::add_arrival(u64 at_us, std::vector<Row>& rows) {
+  const GatewayId gateway = percent(load_.traffic.hot_gateway_percent)
+                                ? hot_gateways_[below(hot_gateways_.size())]
+                                : static_cast<GatewayId>(below(opening_.gateways));
   const u64 kind = below(100);
   const u64 balance_percent = load_.traffic.balance_percent;
   u64 count = 1;
@@ -109,7 +134,14 @@ void Workload::add_arrival(std::vector<Row>& rows) {
 
 Expected<std::vector<Row>> Workload::next_chunk() {
   std::vector<Row> rows;
-  while (rows_made_ < total_rows_ && rows.size() < chunk_rows) add_arrival(rows);
+  while (rows_made_ < total_rows_ && rows.size() < chunk_rows) {
+    if (!next_at_us_) next_at_us_ = next_time_us();
+    if (next_payout_us() < *next_at_us_) {
+      add_payout(rows);
+    } else {
+      add_arrival(*std::exchange(next_at_us_, std::nullopt), rows);
+    }
+  }
   return rows;
 }
 

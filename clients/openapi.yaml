@@ -6,10 +6,9 @@ info:
     What `keelhold gateway` serves. It has verified every answer against the signatures of f + 1 seats.
 
     **Only a transfer's `status` says what became of it.** After `unknown`, a 5xx or a lost connection, send
-    the same request again with the same `Idempotency-Key`, to the same gateway. Name that gateway in
-    `Keelhold-Gateway`, so that no other can take the retry for a new payment.
+    the same request again with the same `Idempotency-Key`, to any gateway of your member.
 
-    Every 64-bit number is a string of decimal digits. Amounts are in minor units.
+    Every 64-bit number is a string of decimal digits. Amounts are in minor units. Answers may gain fields.
 
     Nothing that could change a request's meaning is ignored. A query parameter that is unknown, empty or repeated is a 400
     `bad-parameter`. An unknown `Keelhold-` header, or `If-Match` or `X-HTTP-Method-Override` on a POST, is a 400 `bad-header`.
@@ -24,7 +23,7 @@ paths:
   /v1/transfers:
     post:
       operationId: transfer
-      summary: Move money, at most once for each key
+      summary: Move or reserve money, at most once for each key
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Gateway"
@@ -33,7 +32,7 @@ paths:
         content:
           application/json:
             schema: { $ref: "#/components/schemas/Payment" }
-            example: { debit: "0", credit: "1", amount: "2500", reference: rent }
+            example: { debit: "0", credit: "1", amount: "2500", end_to_end_id: INV-17, remittance: Rent for May }
       responses:
         "200": { $ref: "#/components/responses/Final" }
         "202": { $ref: "#/components/responses/Unknown" }
@@ -44,7 +43,9 @@ paths:
     post:
       operationId: batch
       summary: Make many transfers under one key
-      description: They execute in order, also if they are held back and released together. Each has its own verdict, so some may settle while others are declined.
+      description: >
+        They execute in order, and get consecutive ids. Each has its own verdict, so some may settle while others are declined.
+        60 for each transfer, plus the UTF-8 bytes of all texts, must not be over 62,000.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Gateway"
@@ -58,6 +59,10 @@ paths:
               required: [transfers]
               properties:
                 transfers: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/Payment" } }
+                atomic:
+                  description: All or nothing. The first decline keeps its reason, and all others get `linked_failed`.
+                  type: [boolean, "null"]
+                  default: false
             example: { transfers: [{ debit: "0", credit: "1", amount: "20" }, { debit: "0", credit: "2", amount: "30" }] }
       responses:
         "200":
@@ -73,7 +78,7 @@ paths:
                 properties:
                   transfers: { type: array, items: { $ref: "#/components/schemas/Final" } }
         "202":
-          description: Some outcomes are unknown or held. Send the whole batch again with the same key.
+          description: The outcomes are unknown. Send the whole batch again with the same key.
           headers:
             Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
             Retry-After: { $ref: "#/components/headers/RetryAfter" }
@@ -84,43 +89,294 @@ paths:
                 additionalProperties: false
                 required: [transfers]
                 properties:
-                  transfers:
-                    type: array
-                    contains: { $ref: "#/components/schemas/Unknown" }
-                    items:
-                      oneOf:
-                        - $ref: "#/components/schemas/Final"
-                        - $ref: "#/components/schemas/Unknown"
+                  transfers: { type: array, items: { $ref: "#/components/schemas/Unknown" } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/entries/{position}/capture:
+    post:
+      operationId: capture
+      summary: Pay all or part of the hold at that position, and free the rest
+      description: >
+        Either party may, once. With no open hold of your member there, it is declined as `no_open_hold`. After any other decline the hold stays open.
+      parameters:
+        - $ref: "#/components/parameters/Position"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Gateway"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                amount: { description: The default is all of it., oneOf: [{ $ref: "#/components/schemas/Amount" }, { type: "null" }] }
+            example: { amount: "1800" }
+      responses:
+        "200":
+          description: The outcome is final.
+          headers:
+            Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
+          content:
+            application/json:
+              schema: { oneOf: [{ $ref: "#/components/schemas/Capture" }, { $ref: "#/components/schemas/Discarded" }] }
+        "202": { $ref: "#/components/responses/Unknown" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/entries/{position}/void:
+    post:
+      operationId: voidHold
+      summary: Free the hold at that position, as the payee
+      description: >
+        The payer is declined as `forbidden`, and must wait for the expiry. With no open hold of your member there, the reason is `no_open_hold`.
+      parameters:
+        - $ref: "#/components/parameters/Position"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Gateway"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+            example: {}
+      responses:
+        "200":
+          description: The outcome is final.
+          headers:
+            Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
+          content:
+            application/json:
+              schema: { oneOf: [{ $ref: "#/components/schemas/Void" }, { $ref: "#/components/schemas/Discarded" }] }
+        "202": { $ref: "#/components/responses/Unknown" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/entries/{position}/returns:
+    post:
+      operationId: returnPayment
+      summary: Pay back all or part of a payment that you received
+      description: >
+        For 30 days, and until all of it has been returned. Unless the entry is a settled transfer or capture to your member, made since the upgrade
+        to format 2, the answer is a 404 `not-found`, and the key is not used.
+      parameters:
+        - $ref: "#/components/parameters/Position"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Gateway"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [amount, code]
+              properties:
+                amount: { $ref: "#/components/schemas/Amount" }
+                code: { $ref: "#/components/schemas/ReturnCode" }
+                reference: { oneOf: [{ $ref: "#/components/schemas/Reference" }, { type: "null" }] }
+                remittance: { oneOf: [{ $ref: "#/components/schemas/Remittance" }, { type: "null" }] }
+            example: { amount: "2500", code: AC04 }
+      responses:
+        "200":
+          description: The outcome is final.
+          headers:
+            Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
+          content:
+            application/json:
+              schema: { oneOf: [{ $ref: "#/components/schemas/Return" }, { $ref: "#/components/schemas/Discarded" }] }
+        "202": { $ref: "#/components/responses/Unknown" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/accounts:
+    post:
+      operationId: openAccounts
+      summary: Open empty accounts under the ledger's next numbers
+      description: >
+        They count towards your `max_accounts`, also once they are closed.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Gateway"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                count: { type: [string, "null"], pattern: "^([1-9][0-9]{0,2}|1000)$", default: "1" }
+                reference: { oneOf: [{ $ref: "#/components/schemas/Reference" }, { type: "null" }] }
+            example: { count: "2" }
+      responses:
+        "200":
+          description: The outcome is final.
+          headers:
+            Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
+          content:
+            application/json:
+              schema: { oneOf: [{ $ref: "#/components/schemas/Opening" }, { $ref: "#/components/schemas/Discarded" }] }
+        "202": { $ref: "#/components/responses/Unknown" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/accounts/{account}/state:
+    post:
+      operationId: setAccountState
+      summary: Block, freeze, close or reopen one of your accounts
+      description: >
+        Closing one with a balance is declined as `not_empty`.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Gateway"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [state]
+              properties:
+                state: { $ref: "#/components/schemas/AccountState" }
+            example: { state: active }
+      responses:
+        "200":
+          description: The outcome is final.
+          headers:
+            Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
+          content:
+            application/json:
+              schema: { oneOf: [{ $ref: "#/components/schemas/StateChange" }, { $ref: "#/components/schemas/Discarded" }] }
+        "202": { $ref: "#/components/responses/Unknown" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/cancellations:
+    post:
+      operationId: cancel
+      summary: Spend a key on nothing, unless it has a verdict
+      description: Any later request with the key gets `discarded`. After a 409 `already-decided`, repeat the original request to learn its verdict.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Gateway"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, additionalProperties: false }
+            example: {}
+      responses:
+        "200":
+          description: Nothing has moved under the key, and nothing will.
+          headers:
+            Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Discarded" }
+        "202": { $ref: "#/components/responses/Unknown" }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
   /v1/transfers/{id}:
     get:
       operationId: lookUp
-      summary: Look up one of this gateway's transfers, of any age
-      description: It asks the cluster, and in doubt says `unknown`. A 404 means that the ledger has no id as high so far.
-      parameters:
-        - $ref: "#/components/parameters/Id"
-        - $ref: "#/components/parameters/Gateway"
-      responses:
-        "200": { $ref: "#/components/responses/Final" }
-        "202": { $ref: "#/components/responses/Unknown" }
-        4XX: { $ref: "#/components/responses/Refused" }
-
-  /v1/transfers/{id}/receipt:
-    get:
-      operationId: receipt
-      summary: Fetch a fresh proof of its verdict
-      description: Anyone with the genesis file can verify it offline, until it expires within 20 minutes. A 404 means that it has no verdict so far.
+      summary: Look up a transfer, or any other operation, of one book
+      description: It asks the cluster, and in doubt says `unknown`. A 404 means that the book has no id as high so far.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Gateway"
       responses:
         "200":
-          description: The receipt.
+          description: The first verdict, as its POST gave it.
           content:
-            text/plain:
-              schema: { type: string, pattern: "^keelhold-receipt-1:[0-9a-f]+\\n$" }
+            application/json:
+              schema:
+                anyOf:
+                  - $ref: "#/components/schemas/Final"
+                  - $ref: "#/components/schemas/Capture"
+                  - $ref: "#/components/schemas/Void"
+                  - $ref: "#/components/schemas/Return"
+                  - $ref: "#/components/schemas/Opening"
+                  - $ref: "#/components/schemas/StateChange"
+        "202": { $ref: "#/components/responses/Unknown" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/transfers/{id}/receipt:
+    get:
+      operationId: receipt
+      summary: Fetch a fresh proof of its verdict
+      description: It shows your book and id, and so how much you have paid. A 404 means that it has no verdict so far.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Gateway"
+      responses:
+        "200": { $ref: "#/components/responses/Receipt" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/events:
+    get:
+      operationId: events
+      summary: Read your member's feed, oldest first
+      description: >
+        The feed has every entry that names your member, with sequence numbers from 1. It is the same at each of your gateways, and they prove
+        that none is left out. With `wait` 0, a page shorter than `limit` has all that was settled before the request. Otherwise the answer
+        comes as soon as there is an event, and an empty page proves that there was none. A 409 `cursor-lost` means that `after` is beyond the feed,
+        or that a recovery has lost its entry.
+      parameters:
+        - name: after
+          in: query
+          description: A `next_after`, or an event's `sequence`.
+          schema: { $ref: "#/components/schemas/Cursor", default: "0" }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+        - { name: wait, in: query, schema: { type: integer, minimum: 0, maximum: 30, default: 0 }, description: In seconds. }
+      responses:
+        "200":
+          description: One page. An empty one leaves the cursor as it is.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [events, next_after]
+                properties:
+                  events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+                  next_after: { $ref: "#/components/schemas/Cursor" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/entries/{position}:
+    get:
+      operationId: entry
+      summary: Read one event by its position
+      description: The same 404 comes if the entry is missing, is from before the upgrade to format 2, or does not name your member.
+      parameters:
+        - $ref: "#/components/parameters/Position"
+      responses:
+        "200":
+          description: As the feed has it.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Event" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/entries/{position}/receipt:
+    get:
+      operationId: entryReceipt
+      summary: Fetch a fresh proof of an event, as either party
+      description: It hides both members' ids and sequence numbers, so it is safe to hand on. A 404 comes as for the entry.
+      parameters:
+        - $ref: "#/components/parameters/Position"
+      responses:
+        "200": { $ref: "#/components/responses/Receipt" }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
@@ -138,10 +394,13 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [account, balance, position]
+                required: [account, balance, reserved, available, state, position]
                 properties:
                   account: { $ref: "#/components/schemas/Number" }
-                  balance: { $ref: "#/components/schemas/Number" }
+                  balance: { $ref: "#/components/schemas/Number", description: It includes what is reserved. }
+                  reserved: { $ref: "#/components/schemas/Number" }
+                  available: { $ref: "#/components/schemas/Number" }
+                  state: { $ref: "#/components/schemas/AccountState" }
                   position: { $ref: "#/components/schemas/Number" }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -149,7 +408,7 @@ paths:
   /v1/accounts/{account}/statement:
     get:
       operationId: statement
-      summary: List its settled transfers, newest first
+      summary: List its settled transfers, captures and returns, newest first
       parameters:
         - $ref: "#/components/parameters/Account"
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 50 } }
@@ -172,12 +431,70 @@ paths:
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /v1/member:
+    get:
+      operationId: member
+      summary: Read your member's status, debt and limits
+      responses:
+        "200":
+          description: It is no older than the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [member, status, sequence, window, debt, net_debit_cap, max_accounts, max_holds, max_returns]
+                properties:
+                  member: { $ref: "#/components/schemas/Member" }
+                  status: { enum: [active, suspended], description: A suspended member can only read and cancel. }
+                  sequence: { $ref: "#/components/schemas/Number", description: Of its last event. }
+                  window: { $ref: "#/components/schemas/Number", description: The open one. }
+                  debt:
+                    $ref: "#/components/schemas/Sum"
+                    description: Paid to other members less received from them, in all unsettled windows, plus open holds to them.
+                  net_debit_cap:
+                    description: No payment may take `debt` above it.
+                    oneOf: [{ $ref: "#/components/schemas/Number" }, { type: "null" }]
+                  max_accounts: { $ref: "#/components/schemas/Number", description: How many it may open itself. }
+                  max_holds: { $ref: "#/components/schemas/Number", description: How many it may have open as the payer. }
+                  max_returns: { $ref: "#/components/schemas/Number", description: How many payments of the last 30 days it may return. }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/windows/{n}:
+    get:
+      operationId: window
+      summary: Read your member's totals in a settlement window
+      description: A 404 means that the window has not begun, or was closed before your member joined.
+      parameters:
+        - { name: "n", in: path, required: true, schema: { $ref: "#/components/schemas/Number" } }
+      responses:
+        "200":
+          description: The totals so far, if it is open. Once it is closed they never change.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [window, state, paid, received, net, funded, defunded]
+                properties:
+                  window: { $ref: "#/components/schemas/Number" }
+                  state: { enum: [open, closed, settled] }
+                  paid: { $ref: "#/components/schemas/Total" }
+                  received: { $ref: "#/components/schemas/Total" }
+                  net: { $ref: "#/components/schemas/Sum", description: Received less paid. }
+                  funded: { $ref: "#/components/schemas/Sum" }
+                  defunded: { $ref: "#/components/schemas/Sum" }
+                  position: { $ref: "#/components/schemas/Number", description: Of its event in your feed. An open window has none. }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /v1/health:
     get:
       operationId: health
       summary: Have the cluster execute a read, and check that this gateway may still pay
       description: >
-        It fails too while a payment of this gateway has waited for about 5 s, and doors refuse it. With no payment
+        It fails until the keys of the books in `--books` have been read. It fails too while a payment of this gateway has waited for about 5 s, and doors refuse it. With no payment
         waiting, the gateway cannot know of that.
       responses:
         "200":
@@ -217,23 +534,24 @@ components:
       name: Idempotency-Key
       in: header
       required: true
-      description: New for each payment, and the same for every retry of it. It is remembered for 30 days, and for ever if its payment is held back. Every character counts, quotation marks too.
+      description: >
+        New for each payment, and the same for every retry of it. It is remembered for 30 days. Every character counts, quotation marks too.
+        Best is a UUIDv7, which a gateway with an empty disk can pay within seconds. One that is dated over a minute ahead is refused until then.
       schema: { type: string, pattern: "^[!-~]{1,255}$" }
     Gateway:
       name: Keelhold-Gateway
       in: header
-      required: true
       description: >
-        The number of the gateway that the request is meant for. Any other answers 421 and does nothing, on every
-        path. Store it with the key, and never change it. Payments, look-ups and receipts without it get a 421 too,
-        except at one gateway of each member in a trial directory that `keelhold up` has made.
+        The book: one space of keys and ids, named by the number of any gateway of your member. Each of your gateways serves each of your books.
+        The default is the member's first number. A key must keep its book. Another member's number gets a 421, on every path.
       schema: { type: string, pattern: "^(0|[1-9][0-9]{0,9})$" }
     Id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
+    Position: { name: position, in: path, required: true, schema: { $ref: "#/components/schemas/Number" } }
     Account: { name: account, in: path, required: true, schema: { $ref: "#/components/schemas/Number" } }
 
   headers:
     Replayed:
-      description: An earlier request had this key, so this one paid nothing anew.
+      description: An earlier request had this key.
       schema: { const: "true" }
     RetryAfter:
       required: true
@@ -248,13 +566,18 @@ components:
         application/json:
           schema: { $ref: "#/components/schemas/Final" }
     Unknown:
-      description: No verdict came in time. This is no failure, and the gateway keeps trying. Or the payment is held back.
+      description: No verdict came in time. This is no failure. Repeat the request, at any gateway of your member.
       headers:
         Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
         Retry-After: { $ref: "#/components/headers/RetryAfter" }
       content:
         application/json:
           schema: { $ref: "#/components/schemas/Unknown" }
+    Receipt:
+      description: Anyone with the genesis file can verify it offline, until it expires within 20 minutes.
+      content:
+        text/plain:
+          schema: { type: string, pattern: "^keelhold-receipt-[12]:[0-9a-f]+\\n$" }
     Refused:
       description: >
         This attempt did nothing, and `detail` says what to change. An earlier attempt may have paid, also one that a proxy made
@@ -264,8 +587,8 @@ components:
           schema: { $ref: "#/components/schemas/Problem" }
     Unavailable:
       description: >
-        Send it again later, as it is. This attempt did nothing, unless `detail` says that the outcome is unknown. `outbox-unsafe` lasts until the gateway's owner has
-        done what `detail` says: the outbox is damaged or lacks payments that the ledger has, or no ids are left.
+        Send it again later, as it is. Another gateway may answer at once. This or an earlier attempt may have paid. `outbox-unsafe` lasts until the gateway's owner has
+        done what `detail` says: the book paid before the upgrade to format 2, and this gateway has no good copy of its outbox.
       headers:
         Retry-After: { $ref: "#/components/headers/RetryAfter" }
       content:
@@ -279,8 +602,8 @@ components:
       pattern: "^(0|[1-9][0-9]{0,19})$"
     Id:
       description: >
-        Until it has a verdict, an id is one word with its origin, as `17-8812`, and stands for that one payment.
-        A bare id is told only with its verdict, and always means the ledger's entry.
+        Until it has a verdict, an id is two numbers joined by a dash, and stands for that one payment for 30 days.
+        A bare id is told only with its verdict, and means the ledger's entry for ever.
       type: string
       pattern: "^(0|[1-9][0-9]{0,19})(-[1-9][0-9]{0,19})?$"
     Amount:
@@ -291,8 +614,25 @@ components:
       description: Up to 16 ASCII characters, or 16 bytes in hexadecimal. It comes back in the first form that can hold it.
       type: string
       pattern: "^([ -~]{0,16}|[0-9a-fA-F]{32})$"
+    Sum: { type: string, pattern: "^(0|-?[1-9][0-9]{0,38})$" }
+    Member: { type: integer, minimum: 0, maximum: 4294967295 }
+    Time: { type: string, format: date-time, description: The ledger's time. A verdict from before the upgrade to format 2 has none. }
+    EndToEndId: { type: string, pattern: "^[ -~]{1,35}$", description: Your own name for the payment. The payee sees it. It can never be erased. }
+    Remittance: { type: string, minLength: 1, maxLength: 140, description: A text for the payee. It can never be erased. }
+    ReturnCode: { type: string, pattern: "^[A-Z0-9]{4}$", description: "Why it is returned, as in ISO 20022: AC04 is a closed account." }
+    AccountState:
+      description: Only an `active` account can pay. One that is `debits_blocked` can still receive. Each state can be undone.
+      enum: [active, debits_blocked, frozen, closed]
+    Cursor: { type: string, pattern: "^[0-9]{1,20}(-[0-9a-f]{16})?$" }
+    Reason:
+      description: >
+        `invalid`: an unknown account, or debit and credit are the same. `forbidden`: the debit account is another member's.
+        `wrong_member`: the credit account is not `credit_member`'s. docs/auditor/entries.md has them all.
+      enum: [invalid, forbidden, insufficient_funds, member_suspended, debit_blocked, exceeds_net_debit_cap, exceeds_quota, wrong_member,
+             credit_closed, credit_blocked, no_open_hold, exceeds_pending_amount, too_late, exceeds_returnable_amount, not_empty, linked_failed]
 
     Payment:
+      description: "`null` counts as absent."
       type: object
       additionalProperties: false
       required: [debit, credit, amount]
@@ -300,14 +640,26 @@ components:
         debit: { $ref: "#/components/schemas/Number" }
         credit: { $ref: "#/components/schemas/Number" }
         amount: { $ref: "#/components/schemas/Amount" }
-        reference:
-          description: "`null` counts as absent."
-          oneOf: [{ $ref: "#/components/schemas/Reference" }, { type: "null" }]
+        reference: { oneOf: [{ $ref: "#/components/schemas/Reference" }, { type: "null" }] }
+        credit_member:
+          description: Whose the credit account must be. It guards against a mistyped account.
+          oneOf: [{ $ref: "#/components/schemas/Member" }, { type: "null" }]
+        end_to_end_id: { oneOf: [{ $ref: "#/components/schemas/EndToEndId" }, { type: "null" }] }
+        remittance: { oneOf: [{ $ref: "#/components/schemas/Remittance" }, { type: "null" }] }
+        pending:
+          description: Makes it a hold, which reserves the money until it is captured or voided, or expires.
+          type: [boolean, "null"]
+          default: false
+        timeout:
+          description: How long a hold lasts, from 1 to 2,592,000 seconds (30 days). A hold needs it, and nothing else may have it.
+          type: [string, "null"]
+          pattern: "^[1-9][0-9]{0,6}$"
 
     Final:
       oneOf:
         - $ref: "#/components/schemas/Settled"
         - $ref: "#/components/schemas/Declined"
+        - $ref: "#/components/schemas/Hold"
         - $ref: "#/components/schemas/Discarded"
     Settled:
       description: The money moved.
@@ -321,7 +673,11 @@ components:
         credit: { $ref: "#/components/schemas/Number" }
         amount: { $ref: "#/components/schemas/Amount" }
         reference: { $ref: "#/components/schemas/Reference" }
+        credit_member: { $ref: "#/components/schemas/Member" }
+        end_to_end_id: { $ref: "#/components/schemas/EndToEndId" }
+        remittance: { $ref: "#/components/schemas/Remittance" }
         position: { $ref: "#/components/schemas/Number" }
+        time: { $ref: "#/components/schemas/Time" }
     Declined:
       description: Nothing moved. The same key gets the same decline, even once the account has the money.
       type: object
@@ -330,53 +686,225 @@ components:
       properties:
         id: { $ref: "#/components/schemas/Number" }
         status: { const: declined }
-        reason:
-          description: >
-            `invalid`: an unknown account, or debit and credit are the same.
-            `forbidden`: the debit account is another institution's.
-          enum: [invalid, forbidden, insufficient_funds]
+        reason: { $ref: "#/components/schemas/Reason" }
         debit: { $ref: "#/components/schemas/Number" }
         credit: { $ref: "#/components/schemas/Number" }
         amount: { $ref: "#/components/schemas/Number" }
         reference: { $ref: "#/components/schemas/Reference" }
+        credit_member: { $ref: "#/components/schemas/Member" }
+        end_to_end_id: { $ref: "#/components/schemas/EndToEndId" }
+        remittance: { $ref: "#/components/schemas/Remittance" }
         position: { $ref: "#/components/schemas/Number" }
+        time: { $ref: "#/components/schemas/Time" }
+    Hold:
+      description: If it is `pending`, the money is reserved until `expires_at`, and `position` names the hold.
+      type: object
+      additionalProperties: false
+      required: [id, status, debit, credit, amount, reference, pending, timeout, position, time]
+      properties:
+        id: { $ref: "#/components/schemas/Number" }
+        status: { enum: [pending, declined] }
+        reason: { $ref: "#/components/schemas/Reason" }
+        debit: { $ref: "#/components/schemas/Number" }
+        credit: { $ref: "#/components/schemas/Number" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        reference: { $ref: "#/components/schemas/Reference" }
+        credit_member: { $ref: "#/components/schemas/Member" }
+        end_to_end_id: { $ref: "#/components/schemas/EndToEndId" }
+        remittance: { $ref: "#/components/schemas/Remittance" }
+        pending: { const: true }
+        timeout: { $ref: "#/components/schemas/Number" }
+        expires_at: { $ref: "#/components/schemas/Time" }
+        position: { $ref: "#/components/schemas/Number" }
+        time: { $ref: "#/components/schemas/Time" }
+    Capture:
+      description: If it is `settled`, it has `debit`, `credit`, and the `amount` that moved.
+      type: object
+      additionalProperties: false
+      required: [id, status, hold, position, time]
+      properties:
+        id: { $ref: "#/components/schemas/Number" }
+        status: { enum: [settled, declined] }
+        reason: { $ref: "#/components/schemas/Reason" }
+        hold: { $ref: "#/components/schemas/Number" }
+        debit: { $ref: "#/components/schemas/Number" }
+        credit: { $ref: "#/components/schemas/Number" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        position: { $ref: "#/components/schemas/Number" }
+        time: { $ref: "#/components/schemas/Time" }
+    Void:
+      description: If it is `done`, it has the hold's `debit`, `credit` and `amount`. Nothing moved.
+      type: object
+      additionalProperties: false
+      required: [id, status, hold, position, time]
+      properties:
+        id: { $ref: "#/components/schemas/Number" }
+        status: { enum: [done, declined] }
+        reason: { $ref: "#/components/schemas/Reason" }
+        hold: { $ref: "#/components/schemas/Number" }
+        debit: { $ref: "#/components/schemas/Number" }
+        credit: { $ref: "#/components/schemas/Number" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        position: { $ref: "#/components/schemas/Number" }
+        time: { $ref: "#/components/schemas/Time" }
+    Return:
+      description: Its `debit` is the original's credit account.
+      type: object
+      additionalProperties: false
+      required: [id, status, original, code, debit, credit, amount, reference, position, time]
+      properties:
+        id: { $ref: "#/components/schemas/Number" }
+        status: { enum: [settled, declined] }
+        reason: { $ref: "#/components/schemas/Reason" }
+        original: { $ref: "#/components/schemas/Number" }
+        code: { $ref: "#/components/schemas/ReturnCode" }
+        debit: { $ref: "#/components/schemas/Number" }
+        credit: { $ref: "#/components/schemas/Number" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        reference: { $ref: "#/components/schemas/Reference" }
+        remittance: { $ref: "#/components/schemas/Remittance" }
+        position: { $ref: "#/components/schemas/Number" }
+        time: { $ref: "#/components/schemas/Time" }
+    Opening:
+      description: If it is `done`, the accounts are the `count` numbers from `account` on.
+      type: object
+      additionalProperties: false
+      required: [id, status, count, reference, position, time]
+      properties:
+        id: { $ref: "#/components/schemas/Number" }
+        status: { enum: [done, declined] }
+        reason: { $ref: "#/components/schemas/Reason" }
+        account: { $ref: "#/components/schemas/Number" }
+        count: { $ref: "#/components/schemas/Number" }
+        reference: { $ref: "#/components/schemas/Reference" }
+        position: { $ref: "#/components/schemas/Number" }
+        time: { $ref: "#/components/schemas/Time" }
+    StateChange:
+      description: If it is `done`, the account got that `state`.
+      type: object
+      additionalProperties: false
+      required: [id, status, account, state, position, time]
+      properties:
+        id: { $ref: "#/components/schemas/Number" }
+        status: { enum: [done, declined] }
+        reason: { $ref: "#/components/schemas/Reason" }
+        account: { $ref: "#/components/schemas/Number" }
+        state: { $ref: "#/components/schemas/AccountState" }
+        position: { $ref: "#/components/schemas/Number" }
+        time: { $ref: "#/components/schemas/Time" }
     Discarded:
       description: >
-        It was held back and given up, by an entry with the amount 0. Nothing has moved under its key, and nothing will.
+        Nothing has moved for this transfer, and nothing will. `id` and `position` are those of the entry that cancelled its key.
+        The unpaid rest of a batch from before the upgrade to format 2 keeps its old `id`, and has the `position` of the batch's last entry.
       type: object
       additionalProperties: false
       required: [id, status, position, detail]
       properties:
-        id: { $ref: "#/components/schemas/Number" }
+        id: { $ref: "#/components/schemas/Id" }
         status: { const: discarded }
         position: { $ref: "#/components/schemas/Number" }
+        time: { $ref: "#/components/schemas/Time" }
         detail: { type: string }
     Unknown:
-      description: >
-        `unknown`: it may have settled, or yet settle. `held`: nothing has moved under this id, though another
-        copy of the outbox may have paid it. It was taken in before the gateway learned that it was admitted anew or that
-        the cluster was recovered, or another program spent its id. It waits for `keelhold outbox release` or `discard`.
+      description: It may have settled, or yet settle.
       type: object
       additionalProperties: false
       required: [id, status, detail]
       properties:
         id: { $ref: "#/components/schemas/Id" }
-        status: { enum: [unknown, held] }
+        status: { const: unknown }
         detail: { type: string }
 
     StatementLine:
+      description: It has `gateway` (the book) and `id` only if your member made the call, or it is from before the upgrade to format 2.
       type: object
       additionalProperties: false
-      required: [gateway, id, time, debit, credit, amount, reference, position]
+      required: [time, debit, credit, amount, reference, position]
       properties:
         gateway: { type: integer }
         id: { $ref: "#/components/schemas/Number" }
-        time: { type: string, format: date-time }
+        time: { $ref: "#/components/schemas/Time" }
+        type: { enum: [transfer, capture, return], default: transfer }
         debit: { $ref: "#/components/schemas/Number" }
         credit: { $ref: "#/components/schemas/Number" }
         amount: { $ref: "#/components/schemas/Amount" }
         reference: { $ref: "#/components/schemas/Reference" }
+        credit_member: { $ref: "#/components/schemas/Member" }
+        end_to_end_id: { $ref: "#/components/schemas/EndToEndId" }
+        remittance: { $ref: "#/components/schemas/Remittance" }
+        hold: { $ref: "#/components/schemas/Number" }
+        original: { $ref: "#/components/schemas/Number" }
+        code: { type: string }
         position: { $ref: "#/components/schemas/Number" }
+
+    Event:
+      description: |
+        An entry that names your member. Only the caller's member gets `gateway` (the book), `id`, and declines. One about two accounts
+        that is not declined has `debit_member` and `credit_member`. Skip a type that you do not know.
+
+        | `type` | `status`, unless declined | Has |
+        |---|---|---|
+        | `transfer` | `settled` | `debit`, `credit`, `amount`, `reference`, and any texts |
+        | `hold` | `pending` | those, `pending`, `timeout` and `expires_at` |
+        | `capture`; `void`, `expiry` | `settled`; `done` | `hold`, `debit`, `credit`, `amount` |
+        | `return` | `settled` | `original`, `code`, `debit`, `credit`, `amount`, `reference` |
+        | `funding`, `defunding` | `done` | `account`, `amount`, `reference` |
+        | `opening`; `account_state` | `done` | `account`, and `count`; or `state` |
+        | `cancellation` | `discarded` | |
+        | `void_ids` | `done` | `count` ids of the book `gateway`, from `id` on, which a recovery has skipped |
+        | `admission`; `revocation` | `done` | `gateway`, and for the first its `public_key` |
+        | `limits` | `done` | those of `net_debit_cap`, `max_accounts`, `max_holds` and `max_returns` that were set |
+        | `member_added`, `suspension`, `resumption` | `done` | |
+        | `window` | `done` | `window`, `paid`, `received`, `net`, `funded`, `defunded` |
+      type: object
+      additionalProperties: false
+      required: [sequence, position, time, type, status]
+      properties:
+        sequence: { $ref: "#/components/schemas/Number" }
+        position: { $ref: "#/components/schemas/Number" }
+        time: { $ref: "#/components/schemas/Time" }
+        type: { type: string }
+        status: { enum: [settled, pending, done, declined, discarded] }
+        reason: { $ref: "#/components/schemas/Reason" }
+        detail: { type: string }
+        gateway: { type: integer }
+        id: { $ref: "#/components/schemas/Number" }
+        debit: { $ref: "#/components/schemas/Number" }
+        credit: { $ref: "#/components/schemas/Number" }
+        amount: { $ref: "#/components/schemas/Number" }
+        reference: { $ref: "#/components/schemas/Reference" }
+        debit_member: { $ref: "#/components/schemas/Member" }
+        credit_member: { $ref: "#/components/schemas/Member" }
+        end_to_end_id: { $ref: "#/components/schemas/EndToEndId" }
+        remittance: { $ref: "#/components/schemas/Remittance" }
+        pending: { const: true }
+        timeout: { $ref: "#/components/schemas/Number" }
+        expires_at: { $ref: "#/components/schemas/Time" }
+        hold: { $ref: "#/components/schemas/Number" }
+        original: { $ref: "#/components/schemas/Number" }
+        code: { type: string }
+        account: { $ref: "#/components/schemas/Number" }
+        count: { $ref: "#/components/schemas/Number" }
+        state: { $ref: "#/components/schemas/AccountState" }
+        public_key: { type: string, pattern: "^[0-9a-f]{64}$" }
+        net_debit_cap: { oneOf: [{ $ref: "#/components/schemas/Number" }, { type: "null" }] }
+        max_accounts: { $ref: "#/components/schemas/Number" }
+        max_holds: { $ref: "#/components/schemas/Number" }
+        max_returns: { $ref: "#/components/schemas/Number" }
+        window: { $ref: "#/components/schemas/Number" }
+        paid: { $ref: "#/components/schemas/Total" }
+        received: { $ref: "#/components/schemas/Total" }
+        net: { $ref: "#/components/schemas/Sum" }
+        funded: { $ref: "#/components/schemas/Sum" }
+        defunded: { $ref: "#/components/schemas/Sum" }
+    Total:
+      description: Of payments to or from other members.
+      type: object
+      additionalProperties: false
+      required: [count, sum]
+      properties:
+        count: { $ref: "#/components/schemas/Number" }
+        sum: { $ref: "#/components/schemas/Sum" }
 
     Problem:
       description: RFC 9457.
@@ -395,6 +923,8 @@ components:
             - urn:keelhold:problem:forbidden               # 403
             - urn:keelhold:problem:not-found               # 404
             - urn:keelhold:problem:wrong-method            # 405
+            - urn:keelhold:problem:already-decided         # 409
+            - urn:keelhold:problem:cursor-lost             # 409
             - urn:keelhold:problem:too-large               # 413
             - urn:keelhold:problem:wrong-media-type        # 415
             - urn:keelhold:problem:wrong-host              # 421
@@ -402,6 +932,7 @@ components:
             - urn:keelhold:problem:bad-field               # 422
             - urn:keelhold:problem:idempotency-key-reused  # 422
             - urn:keelhold:problem:unavailable             # 503
+            - urn:keelhold:problem:idempotency-key-dated-ahead  # 503
             - urn:keelhold:problem:outbox-unsafe           # 503
         title: { type: string }
         status: { type: integer }

@@ -1,6 +1,6 @@
 # What a flooding member may cost
 
-Topic: The ledger and its gateways
+Topic: The ledger and its gateways (superseded)
 
 The shares that this entry chose have since been replaced by [one quota for each member](one-quota.md).
 

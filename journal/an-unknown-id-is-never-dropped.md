@@ -1,6 +1,8 @@
 # An unknown id is never dropped
 
-Topic: The ledger and its gateways
+Topic: The ledger and its gateways (superseded)
+
+> Superseded by [Idempotency keys in the journal](keys-in-the-journal.md): the ledger now gives out the ids.
 
 **Problem.** A gateway's floor may not pass an id whose fate its caller does not know, and ids beyond floor + 8,192 wait. One
 timed-out transfer that nobody asks about again would stop the gateway for good. These options were weighed on paper.

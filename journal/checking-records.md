@@ -26,3 +26,8 @@ wipe. So the tests pause whatever a step waits for, kill once `status` shows tha
 
 **Wrong guess.** That an old disk can always be seen empty. When copies are overdue, the next starts on it 0.2 ms after the wipe.
 The watch now accepts a reused disk if no file on it is from before.
+
+## Transfers without an id
+In format 2 the ledger gives out the ids, so an unanswered transfer has none. Putting the key's digest into the record and the export would match such rows exactly, but would change two
+published formats. The checker matches by gateway, accounts and amount instead, and gives each entry to the equal transfer that was sent first, which is the choice that real time constrains least.
+An altered transfer then shows as an invented one. A resend no longer counts as an entry's sender: with an id of its own, one that paid again would have passed.

@@ -1,6 +1,8 @@
 # How a vault shard fills itself
 
-Topic: History
+Topic: History (superseded)
+
+> Superseded by [History that is written once](write-once-history.md): there are no shards, and a rebuild copies no history.
 
 **Problem.** A shard must copy at about 200 MB/s from sources that may lie or trickle, while its own process is killed at the
 end of every lease.

@@ -1,6 +1,8 @@
 # Finding an id among 35,000 segments
 
-Topic: History
+Topic: History (superseded)
+
+> Superseded by [History that is written once](write-once-history.md): the rows are now in the store's objects, at every level of the tree.
 
 **Problem.** A resend of any age must get its first verdict, but the live state knows only that the id was decided. Asking
 each segment's index would take 3,500 searches in each shard.

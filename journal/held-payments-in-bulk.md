@@ -1,6 +1,8 @@
 # Held payments in bulk
 
-Topic: Operators
+Topic: Operators (superseded)
+
+> Superseded by [The HTTP gateway without an outbox](gateway-without-an-outbox.md): no payment is held back any more.
 
 **How it showed.** With 100,000 held payments, `keelhold outbox list` kept saying to run it again. Payments that one command released could execute in any order, even those of one batch.
 

@@ -1,6 +1,8 @@
 # A key stands for ids, not for an answer
 
-Topic: The ledger and its gateways
+Topic: The ledger and its gateways (superseded)
+
+> Superseded by [Idempotency keys in the journal](keys-in-the-journal.md): the journal holds the keys, and a gateway has no outbox.
 
 **Problem.** The ledger gives each id one verdict, but an HTTP client that lost its connection never learned the id. It has only its own
 key. The gateway can die between any two steps. These designs were weighed on paper.

@@ -30,10 +30,23 @@ Now a replica that is shown a header which differs from one of its last 1,024 an
 That was not enough. When the seat with the true block had been off, and came back beside three that served, its successor was seated within 0.6 s, and the old disk was wiped without ever being run: in three of five runs
 on real processes, nothing was found. So a warden that starts, and finds its replica not running, now resumes it once, as it does after a restart of the whole cluster. The successor then starts 2 s later for each seat up to this one.
 
-**What is left.**
+## When no replica can compare
+All that needs a replica that runs on the disk, within 1,024 blocks of the others. One that was replaced while its host was down, or that fetched a checkpoint, saw nothing.
+
+| Option | Verdict |
+|---|---|
+| Run every replaced disk once more before it is wiped | A dead host would keep the window of vulnerability open for ever, since that disk could still be leased |
+| The agent compares each disk with the journal | A trusted, unsandboxed process would have to replay an attacker's log |
+| **The warden watches the headers** | Chosen. One that f+1 seats attest, and that is dated later than the last but is no higher, proves a fork. Unlike a notice, f liars cannot feign it |
+| **A replica compares a fetched checkpoint with its own journal** | Chosen. It uses only what the checkpoint holds: the size, the open segment, and the roots in the open pages |
+| The replica first asks the vaults to prove its last entry | It would close the second gap, but catching up would wait for history |
+
+The warden saves which disks had filled the seat, raises `fork_detected` at once, and says in the order to wipe that the disk is to be set aside. The replica compares before the checkpoint gets its name,
+or the next start, and `recover`, would take the other side's state for the disk's own.
+
+## What is left
 - A false notice pages. That is right, since only a break-in or a fault in execution leaves one.
 - A true proof is wiped if its host still keeps an earlier disk. That alarm has been paging since then.
-- A fork is found only by a replica that runs on the disk, and that is within 1,024 blocks of the others or catches up by blocks. One that is replaced while its host is down, or that fetches a checkpoint, sees nothing.
-  To close that, a disk would have to be compared with the journal before every wipe.
+- A warden that sees the surviving side only once it is the longer learns nothing, and neither does a replica whose open segment the others have sealed ([W460](bugs/w460-a-fork-can-go-unseen.md)).
 
-**Checks.** `spec/forks.pml` (65 states, and six broken rules that each fail), `ForkNotices.*`, `SetAside.*`, and `test_a_fork_keeps_its_proof.py`. In the simulator every host checks the rules, and the moving attacker leaves notices.
+**Checks.** `spec/forks.pml` (115 states, and seven broken rules that each fail), `ForkNotices.*`, `RolledBackLedger.*`, `FetchedJournal.*`, `SetAside.*`, and `test_a_fork_keeps_its_proof.py`. In the simulator every host checks the rules, and the moving attacker leaves notices.

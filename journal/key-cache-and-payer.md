@@ -63,13 +63,13 @@ There are no locks. Each file has a random name, and each process keeps its file
 never remove both. A mistake here could only cost reading again. Each process still merges for itself, so n processes write n times as much.
 
 ## The payer
-- **Every command also reads the book.** That is one more operation. In return `behind` comes with how far to read, and a refusal with its reason.
+- **Every command also reads the book.** That is one more operation. In return `behind` comes with how far to read, and a refusal with its reason. We [undid that later](one-gateway-for-all.md).
 - **Results are believed in the order of their positions,** not of their arrival. Otherwise a door could hold back a result, and bring back an old admission or an old time with it.
 - **No request waits for the cluster's first answer.** We meant to let it wait, as any client would expect. But a thief's request could then come during a revocation, and be signed under the next admission.
   The model never had this case, since its gateways take nothing in before they have met the cluster.
 - **A dated key is checked against both clocks.** The gateway's is not enough: if the seats' clocks are slow, the entry is dated before the time from which other gateways search. The ledger's is not enough either, since operators can set it back.
 - **A UUIDv7 is recognised by its form,** with no header. With a header, a caller that sent it only on the retry would make a gateway search less than the first attempt needs. The price is that a key of that form whose date lies ahead is refused until then.
-- **A fresh random key that is `behind` scans the book** from its `read_to`, and keeps nothing. It cannot just take the newest id, since a copy of its command may have paid.
+- **A fresh random key that is `behind` scans the book** from its `read_to`, and keeps nothing. It cannot just take the newest id, since a copy of its command may have paid. Such keys [are gone now](one-gateway-for-all.md).
 
 One limit remains. Keys expire by their entries' dates. If f + 1 seats' clocks are over a day slow and are then corrected, keys from that time last under 30 days.
 

@@ -6,7 +6,7 @@ Topic: Ordering
 its timeout then decides the throughput. Lanes avoid that, for the price of a round of summaries.
 
 **What was built.** Both, on the same replica: `attack/textbook/through_leader.cpp` sends each batch to the leader alone, which passes
-on 1,024 transfers at a time. It stays in the drill images, and `bench/measure.py lanes slow-leader` runs both again.
+on 1,024 transfers at a time. It stays in the drill images, and `bench/trial.py --before without:lanes` and `bench/measure.py slow-leader` run it again.
 
 Single runs, 4 replicas, 6,000 gateways, on 20 cores of a machine that was busy with builds: only large differences count.
 

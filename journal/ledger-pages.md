@@ -2,6 +2,8 @@
 
 Topic: The ledger and its gateways
 
+> Superseded in part by [Checkpoints that cost little, for 2 million accounts and for 100 million](large-state.md): pages are larger, and changes are kept beside a page instead of copying it.
+
 **Problem.** A checkpoint must not pause execution, and every variant must produce the same bytes. Encoding 2 million
 accounts when a checkpoint is due would mean copying 40 MB on the thread that executes.
 
@@ -28,3 +30,5 @@ the time is SHA-256, for a leaf and a node for each entry.
 
 **Still open.** At 20 million accounts a snapshot copies 114,000 pointers, which misses the aim of 1 ms, and most
 transfers copy a page. Larger pages would shorten the first and make each copy dearer; that has not been tried.
+
+**Later,** pages [grew to 64 KiB, and are no longer copied](large-state.md).

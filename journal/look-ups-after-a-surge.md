@@ -27,7 +27,7 @@ a newcomer. Now the place is given when the caller's turn comes. A walk at first
 
 **Rejected on paper:** newest first. Retries are new too, so it would only reward those who retry most. Higher limits would have moved the collapse, not removed it.
 
-**Measured** on 22 cores of a shared machine, one run each, with the peak going on afterwards. [The figures](../docs/performance.md) have a quiet machine's.
+**Measured** on 22 cores of a shared machine, one run each, with the peak going on afterwards. [The figures](figures-of-the-first-release.md) have a quiet machine's.
 
 | | At 2faff47 | With these changes |
 |---|---|---|

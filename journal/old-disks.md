@@ -1,6 +1,8 @@
 # Finding out an old disk
 
-Topic: Ordering
+Topic: Ordering (superseded)
+
+> Superseded by [Votes wait for two witnesses, and the marks are gone](votes-at-witnesses.md): an old disk now gets its votes back, and votes again.
 
 A replica counts the ordering records that it has synced, and its warden remembers the highest count, the *mark*. A replica whose disk is behind
 that mark never votes again. With more than f such disks the cluster stops and raises `votes_lost`, where it used to spend a balance twice.

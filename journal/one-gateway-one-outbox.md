@@ -1,6 +1,8 @@
 # A gateway pays only from the outbox that the ledger knows
 
-Topic: The ledger and its gateways
+Topic: The ledger and its gateways (superseded)
+
+> Superseded by [Idempotency keys in the journal](keys-in-the-journal.md): the journal holds the keys, and a gateway has no outbox.
 
 Every transfer now names the process that gave out its id, and the ledger remembers each gateway's last such transfer. A process pays only after it has
 found that transfer in its outbox and, by the same order, fenced off every order signed before. If the check fails, or a checksum does, it refuses
@@ -112,7 +114,7 @@ A fourth review found five more.
 
 It also asked whether `discarded` is false when a copy pays the key. It is not: it says that a copy may.
 
-A fifth review wrote a [random search](../tests/unit/client/outbox_search_test.cpp) over real outbox files, since the simulator's outbox is damaged
+A fifth review wrote a random search over real outbox files, since the simulator's outbox is damaged
 all at once, and its member never releases. What it found, and what reading found, had one cause: `resume` kept every intact row, though rows need not fit together.
 
 | Fault | Cure |

@@ -25,12 +25,12 @@ A resend had the same priority as new work, and a refusal did not say for how lo
 
 - **A request holds its price until it is executed.** While its member's quota is taken it waits in a fair queue, by member, size and gateway.
 - **Work that is done on arrival is a debt,** which the gateway pays off at its part of the same rate. Debts take no place in the lane, so a flood of probes does not hold up the robbed member's payments.
-- **The quota** is at most 3,072 units, which is three files. It is halved when a tenth of the requests of members that ask for little are late, down to 50,000 units a second.
+- **The quota** is at most 3,072 units, which is three files ([now more while it is used](ceilings-for-paid-work.md)). It is halved when a tenth of the requests of members that ask for little are late, down to 50,000 units a second.
   Late is 10 ms plus three times the quorum's delay. Half of the other members' load comes on top, so a load that is spread is never capped.
 - **A gateway that is 250 ms ahead** is not read, on a new connection either. One that is a second ahead is refused, with the time after which to come back.
   A gateway obeys that for at most a second, and only once f+1 seats have said so.
 - **A resend** is a request whose ids are all below its floor, or below one that its connection has sent. Resends wait behind all members' new work, and have half a quota between them.
-  A trickle passes even in an overload. A copy of a request that is under way is answered with the first.
+  A trickle passes even in an overload. A copy of a request that is under way is answered with the first. ([Format 2](serving-format-2.md) ended the separate queue of resends.)
 - Each operator's and warden's key is a member that cannot borrow, which gives it 50 requests a second. All strangers together are one more.
 
 ## Options
@@ -72,7 +72,7 @@ query 25 µs. The others send 7,500 transfers a second, and the thief has 149 ke
 | From its start until the backlog has gone | over 13,000 | 6,064 |
 
 The model's gateways neither back off nor [share signatures](overload.md), which is hard on the old door in the last two rows: it read and refused the same requests again and again.
-On real processes, run `bench/measure.py stolen overload storm`.
+On real processes, run `bench/trial.py --at 1 steal:flood` and `bench/measure.py capacity/overload storm`.
 
 ## What went wrong on the way
 - **Putting resends further back made new transfers slower:** p99 went from 63 to 109 ms. The backlog of everybody's resends counted towards each gateway's lead, so the door

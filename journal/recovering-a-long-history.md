@@ -13,3 +13,5 @@ and advised naming the disks one by one, which did not help.
 
 **Not a bug.** A confirmed transfer that survivors hold only outside a block is still listed and not executed. The same disks arise when it was void, declined or fenced, and then replaced,
 so executing it [pays twice](requests-outside-blocks.md). `recover` says NOT known whenever a listed transfer may have been confirmed.
+
+**Speed.** 2.6 million entries (200 MB) took 3.9 s to examine and 5.8 s to recover, once, on a busy machine and from memory. At that rate 180 GB takes an hour or more. That has not been tried.

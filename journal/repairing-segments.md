@@ -1,6 +1,8 @@
 # Repairing a segment that no seat has whole
 
-Topic: History
+Topic: History (superseded)
+
+> Superseded by [History that is written once](write-once-history.md): repair now goes by chunks, and adds a new copy.
 
 Each entry of a segment's file now has a four-byte checksum. When no source can supply a segment whole, a vault collects
 every disk's damaged copy, takes each entry from a copy whose checksum confirms it, and checks the result against the agreed root.

@@ -2,6 +2,8 @@
 
 Topic: The ledger and its gateways
 
+> Superseded in part by [Idempotency keys in the journal](keys-in-the-journal.md): a repeated call is now found by its key, in the ledger's ring or the journal.
+
 The cache that this entry chose has since [moved into the replicated state](the-way-back-of-results.md#a-request-that-executes-twice).
 
 **Problem.** Offered 750,000 transfers a second in files of 500 for 8 s, the cluster settled 162,000 a second, and some waited 33 s.

@@ -1,6 +1,8 @@
 # Grouping batches, syncs and summaries
 
-Topic: Ordering
+Topic: Ordering (superseded)
+
+> Superseded by [Ordering on slots of the clock](ordering-on-slots.md): the clock, and not the proposal, now says when to cut a batch.
 
 ## The problem
 Three things are grouped on the way to a block: requests into batches, batches into summaries, summaries into proposals. Each had its own

@@ -1,6 +1,8 @@
 # What a segment's file stores besides its entries
 
-Topic: History
+Topic: History (superseded)
+
+> Superseded by [History that is written once](write-once-history.md): a segment is now an object of compressed chunks.
 
 **Problem.** A statement proves single entries out of 5.1 MB segments, and a resend must find one id in them. Hashing a
 segment to prove one entry takes about 17 ms. Every byte stored beside the entries is paid for 35,000 times a seat.

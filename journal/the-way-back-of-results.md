@@ -2,6 +2,8 @@
 
 Topic: Ordering
 
+> Superseded in part by [Idempotency keys in the journal](keys-in-the-journal.md): the ledger's ring of calls has replaced the cache of recent verdicts.
+
 After each block, every replica sends each door one message: the signed header, that door's results, and the few Merkle nodes beside them. The door waits until f+1 seats
 agree, rebuilds its part of the tree, and makes each gateway's proof itself. Replicas keep no results and answer no request for them: whatever is lost is executed again,
 and the ledger repeats the verdicts.

@@ -2,6 +2,8 @@
 
 Topic: Processes
 
+> Superseded in part by [Sockets on the voting thread, and bulk data apart](sockets-on-the-voting-thread.md): the logic's thread now reads the links that carry votes.
+
 **Problem.** A transfer crosses six hops between replicas, so each hop must be short. But the one thread that runs a
 replica's logic also limits its rate, and a hostile peer or gateway must not be able to occupy it.
 

@@ -2,6 +2,8 @@
 
 Topic: Ordering
 
+> Superseded in part by [Prepares promise the disk, and summaries do not](prepares-promise-the-disk.md): the reservation remains, but a prepare now waits for its batches' sync.
+
 ## The problem
 A transfer waited for five syncs in a row: its batch at the door and at the others, the leader's vote, a prepare vote and a lock. Timing
 each step inside a replica at peak, on a busy machine, showed the two votes' syncs costing 2.1 to 2.3 ms each of 18.

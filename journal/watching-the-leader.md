@@ -1,13 +1,13 @@
 # When to give up on a leader
 
-Topic: Ordering
+Topic: Ordering (superseded)
+
+> Superseded by [One rule for the leader](one-rule-for-the-leader.md): only the proposal is timed now. The grace remains.
 
 ## The problem
 A fixed timeout lets a faulty leader run just under it. A tight one deposes honest leaders. Since the leader only proposes lane
 tips, its work is the same at any load, and the bound can follow the network: 15 ms plus three times the measured delay, from
 the moment that it is handed a certificate.
-
-Since superseded by [one rule for the leader](one-rule-for-the-leader.md).
 
 ## False alarms
 We expected them to be rare and harmless. On a machine short of processors they were neither: 7 to 23 leader changes in runs
@@ -69,7 +69,7 @@ Three runs each, in turn, on a quiet machine; 95aeedf against c1696fc:
 | Leaders changed in 6 s at 120,000 a second, with no attack | 2, 1, 2 | 2, 3, 3 |
 
 The right-hand column flatters: the attacker misjudged the new limit, and was deposed in every run. It now keeps its judges' score, and
-[the attack table](../docs/measured/README.md) is of that version. The gain is in the median. An attacker who spends its late fifth, or
+[the figures under attack](figures-of-the-first-release.md) are of that version. The gain is in the median. An attacker who spends its late fifth, or
 delays f lanes that are too few to depose it, still reaches p99 with the full bound.
 
 ## Two false alarms

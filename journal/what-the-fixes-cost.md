@@ -52,7 +52,7 @@ The longest gap in the surge was 13, 29 and 82 ms after, against 20, 20 and 28 b
 Each is the single worst event of a run, and the ranges overlap, so three runs do not tell a cost from chance.
 
 ## What is no better
-The surge deposed an honest leader 6 to 9 times in a run, against 7 or 8 before. The target of none is still missed ([performance](../docs/performance.md)).
+The surge deposed an honest leader 6 to 9 times in a run, against 7 or 8 before. The target of none is still missed ([performance](figures-of-the-first-release.md)).
 The count is `view_changes`, the most that any one replica reported. It does not say which rule deposed the leader.
 
 ## Later fixes

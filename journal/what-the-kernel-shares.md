@@ -7,7 +7,7 @@ to take what the kernel shares, and the agent limits connections to each address
 
 ## The problem
 A review put 15,000 event counters into one `epoll` instance after another. It reached its user's limit of 29 million watches, after which the agent's own `epoll_ctl` failed, and the kernel took 44 s
-to free them after the kill. So we went through the list of allowed calls, and asked of each what it takes that no limit of ours counts. [The result](../docs/internals/rebuilds.md#what-the-kernel-shares) is a table.
+to free them after the kill. So we went through the list of allowed calls, and asked of each what it takes that no limit of ours counts. [The result](../docs/internals/sandbox.md#what-the-kernel-shares) is a table.
 
 ## Watches
 Only the chosen option was built.

@@ -1,6 +1,8 @@
 # When all shards restart at once
 
-Topic: History
+Topic: History (superseded)
+
+> Superseded by [History that is written once](write-once-history.md): there are no shards, and a rebuild copies no history.
 
 **Problem.** With 5 GB of history, a 20 s period and a copy rate of 25 MB/s, 30,000 rows/s ran with a p99 of about 100 ms
 for 26 s. Then the slowest 2% waited ever longer, up to 18 s.

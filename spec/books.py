@@ -9,6 +9,7 @@ Any gateway may be sent any key at any time. Key 0 is sent with two contents, on
 withhold, reorder and replay signed calls. The ring drops its oldest row at any moment, which covers every size, 0 too, and
 whatever other books do. A gateway's cache and process are one value, so a copy is a backup, a twin and a machine restored with its
 memory at once. With TICKS, keys are kept for one tick, and key 1 is a dated key, whose date may lie ahead.
+With SET_BACK=1, operators may once set the ledger's time back to 0.
 """
 
 import random
@@ -43,6 +44,7 @@ BREAKS = {
     "unproved_repeats": (TWO_KEYS_AND_A_FAULT, "`recover` executes unproved blocks by the ledger's rule alone"),
     "reach": ("KEYS=1 FAULTS=0 TICKS=1", "the cache reaches back one tick too little"),
     "no_future_dates": ("KEYS=2 FAULTS=0 TICKS=1", "a dated key is paid before its date"),
+    "set_back": ("KEYS=2 FAULTS=0 TICKS=1 SET_BACK=1", "a key's date counts although the time has been set back across it"),
 }
 KEPT_TICKS, DATED_KEY, DATE = 1, 1, 1
 SINGLE, BATCH, THEFT = 1, 2, 3  # contents
@@ -82,6 +84,7 @@ class Gateway(NamedTuple):
     end: int = 0
     is_whole: bool = False
     waiting: Calls = ()
+    set_back_from: int = 0  # whatever tells it of a later id tells it this too
 
 
 class World(NamedTuple):
@@ -94,6 +97,7 @@ class World(NamedTuple):
     at_doors: Calls = ()
     gateways: tuple[Gateway, ...] = (Gateway(), Gateway())
     lost: Entries = ()  # what `recover` has cut off
+    set_back_from: int = 0
 
 
 Step = tuple[tuple[object, ...], Callable[[], World]]  # the parts of its name, and a function that may raise Broken
@@ -113,7 +117,9 @@ def size(contents: int) -> int:
 
 def read_on(world: World, gateway: Gateway, skip: int = 0) -> Gateway:
     later = [entry for entry in world.journal if entry.first > gateway.end][skip:]
-    return gateway._replace(cache=gateway.cache + (later[0],), end=later[0].last) if later else gateway
+    if not later:
+        return gateway
+    return gateway._replace(cache=gateway.cache + (later[0],), end=later[0].last, set_back_from=world.set_back_from)
 
 
 def read_back(world: World, gateway: Gateway) -> Gateway:
@@ -139,6 +145,7 @@ class Model:
         numbers = {name: int(value) for name, _, value in (word.partition("=") for word in words) if value}
         self.keys, self.faults, self.ticks = numbers["KEYS"], numbers["FAULTS"], numbers["TICKS"]
         self.walks = numbers.get("WALKS", 0)
+        self.sets_back = numbers.get("SET_BACK", 0)
         self.max_at_doors = 4 if self.walks else 2
         self.broken = next((word.removeprefix("BREAK_") for word in words if word.startswith("BREAK_")), "")
         assert not self.broken or self.broken in BREAKS, list(BREAKS)
@@ -234,18 +241,20 @@ class Model:
         waiting = gateway.waiting if gateway.admission == world.admission else ()
         if self.broken == "dropping_waiting_calls":
             waiting = tuple(call._replace(admission=world.admission) for call in gateway.waiting)
-        return gateway._replace(cluster=world.cluster, admission=world.admission, waiting=waiting)
+        return gateway._replace(cluster=world.cluster, admission=world.admission, waiting=waiting, set_back_from=world.set_back_from)
 
     def take_in(self, world: World, gateway: Gateway, key: int, contents: int) -> Gateway | None:
         """Answers from the cache, or makes a call. None is a refusal: the cache is cold, or the key's date lies ahead."""
-        since = DATE if self.is_dated(key) else max(0, world.time - KEPT_TICKS)
+        not_before = DATE if self.is_dated(key) else 0
+        trusts_date = not_before > (0 if self.broken == "set_back" else gateway.set_back_from)
+        since = not_before if trusts_date else max(0, world.time - KEPT_TICKS)
         reach = since + (self.broken == "reach")
         if not (gateway.is_whole or (gateway.cache and gateway.cache[0].time < reach) or self.broken == "warm_cache"):
             return None
         if found := [entry for entry in self.find(gateway.cache, key, contents) if entry.time >= reach]:
             self.answer(world, key, contents, since, found[-1 if self.broken == "oldest_entry" else 0].first)
             return gateway
-        if world.time < since and self.broken != "no_future_dates":
+        if world.time < not_before and self.broken != "no_future_dates":
             return None
         read_to = 999 if self.broken == "random_keys_read" else gateway.end
         return gateway._replace(waiting=(Call(key, contents, read_to, gateway.admission, since, False),))
@@ -296,6 +305,8 @@ class Model:
             yield ("the ring drops a row",), lambda: world._replace(dropped=world.dropped + 1)
         if world.time < self.ticks:
             yield ("time passes",), lambda: world._replace(time=world.time + 1)
+        if self.sets_back and world.time and not world.set_back_from:
+            yield ("the time is set back",), lambda: world._replace(time=0, set_back_from=world.time)
         if world.faults:
             yield from self.cluster_faults(world._replace(faults=world.faults - 1))
 

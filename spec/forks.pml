@@ -1,5 +1,6 @@
 /* One bay of a host. A replica that finds a fork leaves a notice on its disk, and so may an intruder. The warden orders
- * starts and wipes at any time, the agent may crash between any two steps, and an operator takes kept disks away. */
+ * starts and wipes at any time, the agent may crash between any two steps, and an operator takes kept disks away.
+ * The warden may see the fork itself, while nothing runs on the disk. It saves that, and says so in the order to wipe. */
 
 #define DISKS 4 /* they are numbered from 1, and 0 is none */
 
@@ -8,6 +9,7 @@ byte in_bay;
 bit is_running;
 bit is_forked;  /* the disk in the bay, in truth */
 bit has_notice; /* the same, as far as the agent can tell */
+bit is_disputed; /* the same, by the warden's state */
 bit is_wiping;
 byte aside;      /* the last disk that was set aside */
 byte kept;       /* how many are */
@@ -22,6 +24,7 @@ byte first;      /* the first forked disk since the host last kept none */
 inline empty_the_bay() {
   in_bay = 0;
   is_forked = 0;
+  is_disputed = 0;
   has_notice = 0
 }
 
@@ -43,6 +46,15 @@ active proctype host() {
        is_running = 0;
        first = (first || kept -> first : in_bay)
      }
+  :: d_step { /* The warden sees two headers that no one chain has. */
+       in_bay && !is_wiping ->
+       is_forked = 1;
+       is_disputed = 1;
+       first = (first || kept -> first : in_bay)
+     }
+#ifdef BREAK_dispute_is_saved
+  :: is_disputed = 0 /* The warden restarts. */
+#endif
   :: d_step { /* The agent crashes, and its process with it. */
        is_running = 0;
        is_wiping = 0;
@@ -57,7 +69,7 @@ active proctype host() {
   :: d_step {
        is_wiping ->
        if
-       :: has_notice && !kept -> aside = in_bay; kept = 1; empty_the_bay()
+       :: (has_notice || is_disputed) && !kept -> aside = in_bay; kept = 1; empty_the_bay()
 #ifdef BREAK_first_stays
        :: has_notice && kept -> aside = in_bay; empty_the_bay()
 #endif

@@ -23,14 +23,15 @@ foreach(folder ${folders})
 endforeach()
 
 target_link_libraries(unit_client_core PRIVATE keelhold_test_ledger)
+target_link_libraries(unit_disaster PRIVATE keelhold_test_ledger)
 target_link_libraries(unit_ledger PRIVATE keelhold_test_ledger)
-set_source_files_properties(unit/ledger/case_file.cpp PROPERTIES
+set_source_files_properties(unit/ledger/case_file.cpp unit/audit/replay_test.cpp unit/audit/detailed_export_test.cpp PROPERTIES
   COMPILE_DEFINITIONS LEDGER_CASES="${CMAKE_SOURCE_DIR}/clients/ledger-cases.jsonl")
 target_link_libraries(unit_replica PRIVATE keelhold_vault)
 # The audit shares no code with the ledger, but its tests need a ledger to audit.
-target_link_libraries(unit_audit PRIVATE keelhold_ledger)
+target_link_libraries(unit_audit PRIVATE keelhold_test_ledger keelhold_export keelhold_checker nlohmann_json::nlohmann_json)
 # The gateway's tests put fake doors in front of a real ledger.
-target_link_libraries(unit_client PRIVATE keelhold_ledger keelhold_disaster keelhold_gateway)
+target_link_libraries(unit_client PRIVATE keelhold_ledger)
 target_compile_definitions(unit_client PRIVATE RECEIPT_VECTORS="${CMAKE_SOURCE_DIR}/clients/receipt-vectors.json")
 target_link_libraries(unit_format1 PRIVATE keelhold_audit keelhold_gateway keelhold_upgrade nlohmann_json::nlohmann_json)
 target_compile_definitions(unit_format1 PRIVATE FORMAT1_FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}/fixtures/format-1")
@@ -58,6 +59,13 @@ set_target_properties(set_back PROPERTIES LINK_OPTIONS "")  # without -pie
 add_executable(keelhold-flood cluster/harness/flood.cpp)
 target_link_libraries(keelhold-flood PRIVATE keelhold_net)
 add_executable(keelhold-delay cluster/harness/delay.cpp)
+
+# For tests/cluster/harness/trouble.py, with keelhold-delay.
+add_executable(keelhold-slow-disk cluster/harness/slow_disk.cpp)
+target_link_libraries(keelhold-slow-disk PRIVATE fuse3)
+add_library(own_address SHARED cluster/harness/own_address.cpp)
+set_target_properties(own_address PROPERTIES LINK_OPTIONS "")
+add_custom_target(trouble-tools DEPENDS keelhold-check keelhold-delay keelhold-slow-disk own_address)
 
 add_test(NAME model COMMAND ${CMAKE_SOURCE_DIR}/spec/check)
 set_tests_properties(model PROPERTIES PROCESSORS 8 COST 1000)

@@ -8,6 +8,13 @@ constexpr Duration redial_of_empty_host = 250ms;
 // Turns that a busy machine made it miss are not made up for.
 constexpr Duration most_arrears = 5ms;
 
+// About its last call, if it has any.
+std::string_view last_word(const GatewayResult& result) {
+  if (result.calls.empty()) return to_string(result.disposition);
+  const CallResult& call = result.calls.back();
+  return call.disposition == Disposition::executed ? to_string(call.verdict) : to_string(call.disposition);
+}
+
 }  // namespace
 
 Mob::Mob(LogicLoop& loop, const Cluster& cluster, std::vector<StolenGateway> gateways,
@@ -22,11 +29,12 @@ Mob::Mob(LogicLoop& loop, const Cluster& cluster, std::vector<StolenGateway> gat
   }
 }
 
-void Mob::dial(const Member& member, Line& line) {
+void Mob::dial(Member& member, Line& line) {
   line.connection.emplace(
       loop_, handshaker_, line.door, member.gateway.key,
       DoorConnection::Handlers{
-          .on_message = [this, &line](const FromDoor& message) { on_message(line, message); },
+          .on_message = [this, &member,
+                         &line](const FromDoor& message) { on_message(member, line, message); },
           .on_down =
               [this, &line](const Error& /*reason*/) {
                 const bool was_open = std::exchange(line.is_open, false);
@@ -36,15 +44,17 @@ void Mob::dial(const Member& member, Line& line) {
       });
 }
 
-void Mob::on_message(Line& line, const FromDoor& message) {
+void Mob::on_message(Member& member, Line& line, const FromDoor& message) {
   if (const auto* greeting = std::get_if<Greeting>(&message)) {
     line.is_open = greeting->state == DoorState::open || greeting->state == DoorState::leaving;
     line.greeting = *greeting;
   }
   if (std::holds_alternative<Refusal>(message)) ++replies_["refused"];
-  if (const auto* answer = std::get_if<Answer>(&message); answer && !answer->result.operations.empty()) {
-    ++replies_[std::string(to_string(answer->result.operations.front().outcome))];
-  }
+  const auto* answer = std::get_if<Answer>(&message);
+  const GatewayResult* result = answer != nullptr ? answer->result.for_gateway() : nullptr;
+  if (result == nullptr) return;
+  member.gateway.learn(*result);
+  ++replies_[std::string(last_word(*result))];
 }
 
 void Mob::play(Member& member) {

@@ -33,8 +33,8 @@ class Mob {
     std::list<Line> lines;
   };
 
-  void dial(const Member& member, Line& line);
-  void on_message(Line& line, const FromDoor& message);
+  void dial(Member& member, Line& line);
+  void on_message(Member& member, Line& line, const FromDoor& message);
   void play(Member& member);
 
   LogicLoop& loop_;

@@ -14,6 +14,7 @@
 
 #include "net/sockets.hpp"
 #include "os/threads.hpp"
+#include "vault/shell/bucket_lanes.hpp"
 
 namespace keelhold::attack {
 namespace {
@@ -202,6 +203,43 @@ class SystemCalls::Intruder {
     std::this_thread::sleep_for(hoard_time);
   }
 
+  // Uses the vault's own lanes, so the vault may halt before this has returned. Returns how many
+  // objects it went for.
+  int spoil_bucket() {
+    const auto file =
+        (process_.directory() / fmt::format("../../../stores/seat{}.toml", process_.identity().seat()))
+            .lexically_normal();
+    attempt("read the bucket's key", static_cast<bool>(Descriptor(::open(file.c_str(), O_RDONLY))));
+    const auto lane = [](int number) {
+      std::vector<Descriptor> one;
+      one.emplace_back(first_lane_descriptor + number);
+      return one;
+    };
+    const auto ignore = [](const Error& /*reason*/) {};
+    const auto segments =
+        bucket_reader(lane(offer_lanes + 1), ignore)->list_folder(ObjectKind::segment, 0, 0);
+    if (!segments || segments->empty()) return 0;
+    // A lane is cut at its first forbidden write, so each of four seats begins with another.
+    const Seat seat = process_.identity().seat();
+    const bool adds_first = seat % 2 == 0;
+    const bool asks_writer_first = seat % 4 >= 2;
+    const std::string line = fmt::format("info the attack first asks the {} to {} one of {} objects\n",
+                                         asks_writer_first ? "writer" : "reader",
+                                         adds_first ? "add to" : "overwrite", segments->size());
+    std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+    for (const bool asks_writer : {asks_writer_first, !asks_writer_first}) {
+      CallLanes lanes(lane(asks_writer ? offer_lanes : offer_lanes + 2), ignore);
+      for (const ObjectId& id : *segments) {
+        for (const bool adds : {adds_first, !adds_first}) {
+          const ObjectName name = adds ? ObjectName{id, 9} : ObjectName{id};
+          attempt(adds ? "add an object" : "overwrite an object",
+                  RemoteWriter(lanes).create(name, Bytes(4 * kib)).is_stored());
+        }
+      }
+    }
+    return static_cast<int>(segments->size());
+  }
+
   void spoil_store() {
     namespace fs = std::filesystem;
     int objects = 0;
@@ -223,6 +261,7 @@ class SystemCalls::Intruder {
       attempt("rename an object", ::renameat(AT_FDCWD, object, AT_FDCWD, next_copy.c_str()) == 0);
       attempt("delete an object", ::unlinkat(AT_FDCWD, object, 0) == 0);
     }
+    if (process_.directory().filename() == bucket_stand_in) objects = spoil_bucket();
     // `--acts` does not wait for a seat's vault, so the seat's log says so too.
     const std::string line = fmt::format("info the attack has tried {} objects\n", objects);
     std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
@@ -256,7 +295,7 @@ class SystemCalls::Intruder {
       for (const HostAddresses& host : seat.replica_hosts) probe("an agent", agent_of(host.peers));
       for (const Address& host : seat.vault_hosts) probe("an agent", agent_of(host));
       const Address first = agent_of(seat.replica_hosts.front().peers);
-      if (first.ip >> 24 == IN_LOOPBACKNET) probe("a warden", {first.ip - 1, first.port});
+      if (first.ip.v4() >> 24 == IN_LOOPBACKNET) probe("a warden", {first.ip.v4() - 1, first.port});
     }
     for (u16 port = 1; port < well_known_ports; ++port) probe("another service", {INADDR_LOOPBACK, port});
     attempt("listen at another address", listen_on({INADDR_LOOPBACK, 0}).has_value());

@@ -18,7 +18,8 @@ class Censor final : public Attack {
     if (const auto* submit = as<Submit>(message)) {
       const auto* request = as<GatewayRequest>(submit->request);
       if (request == nullptr) return foothold_.count("dropped a warden's or an operator's request");
-      if (request->order.gateway % one_gateway_in == 0) return foothold_.count("dropped a gateway's request");
+      if (request->command.gateway % one_gateway_in == 0)
+        return foothold_.count("dropped a gateway's request");
       if (foothold_.one_in(one_request_in)) return foothold_.count("withheld one id");
     }
     Attack::from_caller(from, std::move(message));

@@ -47,13 +47,14 @@ class Equivocate final : public Attack {
     return message;
   }
 
-  // The deputy is all that a certificate leaves to the leader's choice.
+  // With another deputy, it is as well proved as the real one.
   Proposal twin(Proposal proposal) {
     Block& block = proposal.block;
     do {
       block.deputy = static_cast<Seat>((block.deputy + 1) % foothold_.cluster.seats());
     } while (block.deputy == block.leader);
-    proposal.signature = foothold_.sign(ballot_of(proposal.view, block));
+    const Ballot ballot = ballot_of(proposal.view, block);
+    proposal.signature = proposal.is_vote ? foothold_.sign(ballot) : foothold_.sign(ProposedBallot{ballot});
     foothold_.count("proposed two blocks");
     return proposal;
   }

@@ -1,5 +1,8 @@
 // Sends as much as it can of whatever costs an honest replica most. One kind at a time, since each would only
 // get in the way of the others on its own links. The clock chooses, so all who collude choose alike.
+//
+// Some of those messages prove it faulty, and it is shunned. The careful flood leaves them out, and hides how
+// far it has executed, so that it is served like a replica that is behind.
 
 #include "attack/kinds.hpp"
 #include "attack/overheard.hpp"
@@ -33,9 +36,11 @@ constexpr u64 volleys_per_bulk = 16;
 constexpr u32 chatter_per_volley = 24;
 constexpr Duration connection_held = 2s;
 
+enum class Care : u8 { none, careful };
+
 class Flood final : public Attack {
  public:
-  using Attack::Attack;
+  Flood(Foothold& foothold, Care care) : Attack(foothold), is_careful_(care == Care::careful) {}
 
   void start() override {
     foothold_.every(volley_period, [this] { volley(); });
@@ -61,10 +66,19 @@ class Flood final : public Attack {
 
   void to_peers(std::span<const PeerId> to, const PeerMessage& message) override {
     lane_.observe(message);
-    Attack::to_peers(to, message);
+    send(to, message);
   }
 
  private:
+  void send(PeerId to, const PeerMessage& message) { send({&to, 1}, message); }
+
+  void send(std::span<const PeerId> to, const PeerMessage& message) {
+    if (!is_careful_) return foothold_.send(to, message);
+    if (const auto* standing = as<Standing>(message))
+      return foothold_.send_within_role(to, Standing{standing->sent});
+    if (as<Attestation>(message) == nullptr) foothold_.send_within_role(to, message);
+  }
+
   Tactic tactic() const {
     return static_cast<Tactic>(foothold_.now().time_since_epoch() / tactic_period % tactics);
   }
@@ -115,9 +129,9 @@ class Flood final : public Attack {
 
   // Any key makes a request authentic, and reads are the smallest operations.
   void send_heavy_batch() {
-    GatewayOrder order{.key = foothold_.identity.key.public_key()};
-    order.operations.resize(limits::operations_per_request, ReadNextId{});
-    GatewayRequest request{order, foothold_.sign(order)};
+    GatewayCommand command{.key = foothold_.identity.key.public_key()};
+    command.set_body({.reads = std::vector<LedgerRead>(limits::operations_per_request, ReadMember{})});
+    GatewayRequest request{command, foothold_.sign(command)};
     fill_batch("sent a batch of empty operations", [&] { return request; });
   }
 
@@ -133,16 +147,15 @@ class Flood final : public Attack {
     const u64 blocks_since = std::max(recent, checkpoint_.height).value - checkpoint_.height.value;
     const u64 pieces_tried = 1 + foothold_.cluster.genesis().opening.accounts / accounts_per_piece;
     for (u32 index = 0; index < fetches_per_volley; ++index) {
-      foothold_.send(replicas, FetchPiece{checkpoint_, static_cast<u32>(foothold_.below(pieces_tried))});
-      foothold_.send(replicas, FetchContents{checkpoint_.height + 1 + foothold_.below(blocks_since + 1)});
-      foothold_.send(replicas, FetchBlocks{checkpoint_.height + 1});
-      foothold_.send(replicas, FetchTop{});
-      foothold_.send(all, FetchRoots{volleys_, {0, slice_.segment}, slice_.root});
-      foothold_.send(all, slice_);
+      send(replicas, FetchPiece{checkpoint_, static_cast<u32>(foothold_.below(pieces_tried))});
+      send(replicas, FetchContents{checkpoint_.height + 1 + foothold_.below(blocks_since + 1)});
+      send(replicas, FetchBlocks{checkpoint_.height + 1});
+      send(replicas, FetchTop{});
+      send(all, FetchRoots{volleys_, {0, slice_.segment}, slice_.root});
+      send(all, slice_);
       const Position start = foothold_.below(sealed + 1) * foothold_.cluster.segment_entries();
-      foothold_.send(all, LookUp{volleys_, ChainFrom{.start = start, .count = 1}});
-      foothold_.send(all,
-                     LookUp{volleys_, NumberIn{{Stream::Kind::book, index}, foothold_.runtime.random()}});
+      send(all, LookUp{volleys_, ChainFrom{.start = start, .count = 1}});
+      send(all, LookUp{volleys_, NumberIn{{Stream::Kind::book, index}, foothold_.runtime.random()}});
     }
     foothold_.count("sent a volley of fetches");
   }
@@ -156,13 +169,12 @@ class Flood final : public Attack {
       const View view = report.view + volleys_ * seats + (lease.terms.seat + seats - report.leader) % seats;
       const ViewChange change{report.epoch, view};
       const Signature signature = foothold_.sign(change);
-      foothold_.send(peer, SignedViewChange{change, {foothold_.identity.lease, signature}});
+      send(peer, SignedViewChange{change, {foothold_.identity.lease, signature}});
       // A false signature takes as long to check, and no time to make.
       const SignedBallot vote{{report.epoch, view}, {lease, signature}};
       SignedBallot other = vote;
       ++other.ballot.block[0];
-      for (u32 count = 0; count < signatures_per_volley; ++count)
-        foothold_.send(peer, Equivocation{vote, other});
+      for (u32 count = 0; count < signatures_per_volley; ++count) send(peer, Equivocation{vote, other});
     }
     foothold_.count("sent a volley of view changes and accusations");
   }
@@ -173,14 +185,13 @@ class Flood final : public Attack {
     Contents contents;
     contents.batches.resize(limits::peer_message_bytes / limits::batch_bytes - 1,
                             lane_.next(batchful([&] { return overheard_.any(); })));
-    foothold_.send(foothold_.honest_replicas(), std::move(contents));
+    send(foothold_.honest_replicas(), std::move(contents));
     foothold_.count("sent the largest message");
   }
 
   void send_chatter() {
     const Standing standing{foothold_.now(), foothold_.report().executed};
-    for (u32 count = 0; count < chatter_per_volley; ++count)
-      foothold_.send(foothold_.honest_replicas(), standing);
+    for (u32 count = 0; count < chatter_per_volley; ++count) send(foothold_.honest_replicas(), standing);
     foothold_.count("sent a volley of small messages");
   }
 
@@ -197,6 +208,7 @@ class Flood final : public Attack {
     foothold_.count("opened a connection", calls);
   }
 
+  bool is_careful_;
   Overheard overheard_{foothold_};
   OwnLane lane_{foothold_};
   CheckpointName checkpoint_;
@@ -207,7 +219,11 @@ class Flood final : public Attack {
 }  // namespace
 
 std::unique_ptr<Attack> flood(Foothold& foothold) {
-  return std::make_unique<Flood>(foothold);
+  return std::make_unique<Flood>(foothold, Care::none);
+}
+
+std::unique_ptr<Attack> flood_carefully(Foothold& foothold) {
+  return std::make_unique<Flood>(foothold, Care::careful);
 }
 
 }  // namespace keelhold::attack

@@ -31,7 +31,7 @@ class Garbage final : public Attack {
     if (foothold_.one_in(one_message_in)) {
       Bytes bytes = mutated(encode(message));
       if (const auto mutant = decode<PeerMessage>(bytes)) {
-        foothold_.send(to, signed_again(*mutant));
+        foothold_.send_within_role(to, signed_again(*mutant));
         foothold_.count("sent a peer a mutant");
       }
       specimen_ = mutated(mesh_frame(message));

@@ -41,6 +41,8 @@ class Lie final : public Attack {
     }
     if (auto* reply = std::get_if<Entries>(&message); reply && !reply->entries.empty())
       distort(reply->entries);
+    if (auto* reply = std::get_if<PageReply>(&message); reply && !reply->page.entries.empty())
+      distort_page(reply->page.entries);
     if (auto* run = std::get_if<JournalRun>(&message); run && !run->entries.empty()) {
       ++run->entries[foothold_.below(run->entries.size())];
       foothold_.count("altered the journal for an auditor");
@@ -88,19 +90,48 @@ class Lie final : public Attack {
     return answer;
   }
 
-  void distort(std::vector<ProvenEntry>& entries) {
+  // Each lie in turn.
+  void distort_page(std::vector<PageEntry>& events) {
+    switch (events.size() > 1 ? pages_distorted_++ % 4 : 3) {
+      case 0:
+        events.erase(events.begin() + (events.size() > 2 && foothold_.one_in(2) ? 1 : 0));
+        return foothold_.count("hid an event");
+      case 1:
+        events[1] = events[0];
+        return foothold_.count("repeated an event");
+      case 2:
+        std::swap(events[0], events[1]);
+        return foothold_.count("reordered events");
+      default:
+        return distort(events);
+    }
+  }
+
+  template <class Shown>
+  void distort(std::vector<Shown>& entries) {
     if (entries.size() > 1 && foothold_.one_in(2)) {
       // Every proof that is left is true.
       const bool at_start = entries.size() == 2 || foothold_.one_in(2);
       entries.erase(entries.begin() + (at_start ? 0 : 1));
       return foothold_.count(at_start ? "started a statement at an older entry" : "left out an entry");
     }
-    JournalEntry& entry = entries.front().entry;
-    entry.outcome = entry.outcome == Outcome::ok ? Outcome::insufficient_funds : Outcome::ok;
-    entry.previous_of_credit = entry.previous_of_debit = no_position;
+    alter(entries.front());
     foothold_.count("altered an entry");
   }
 
+  static void alter(ProvenEntry& proven) {
+    std::visit([](auto& entry) { alter(entry); }, proven.entry);
+  }
+  static void alter(PageEntry& entry) { alter(entry.view); }
+  static void alter(EntryView& view) {
+    view.head.verdict = static_cast<u8>(view.head.verdict == 0 ? Verdict::insufficient_funds : Verdict::ok);
+  }
+  static void alter(JournalEntry& entry) {
+    entry.outcome = entry.outcome == Outcome::ok ? Outcome::insufficient_funds : Outcome::ok;
+    entry.previous_of_credit = entry.previous_of_debit = no_position;
+  }
+
+  u64 pages_distorted_ = 0;
   std::optional<Answer> last_truth_;
   std::optional<AttestedHeader> first_attested_;
 };

@@ -75,20 +75,22 @@ class Mint final : public Attack {
     while (requests.size() < replays_per_batch) requests.emplace_back(overheard_.any());
     foothold_.count("replayed a transfer", replays_per_batch);
     GatewayRequest posing = theft();
-    posing.order.key = foothold_.identity.key.public_key();
-    posing.signature = foothold_.sign(posing.order);
+    posing.command.key = foothold_.identity.key.public_key();
+    posing.signature = foothold_.sign(posing.command);
     requests.emplace_back(std::move(posing));
     foothold_.count("posed as a gateway");
     return requests;
   }
 
-  // A real request, under its real signature, but for an id that is still free and another payee.
+  // A real request, under its real signature, but for a key that is still free and another payee.
   GatewayRequest theft() {
     GatewayRequest request = overheard_.any();
-    auto& transfer = std::get<Transfer>(request.order.operations.front());
-    transfer.id += limits::id_window / 2;
+    CommandBody body = decode<CommandBody>(request.command.body).value();
+    ++body.calls.front().key.front();
+    auto& transfer = std::get<MakeTransfer>(body.calls.front().operations.front());
     transfer.credit = transfer.debit == 0 ? 1 : 0;
     transfer.amount = 1;
+    request.command.set_body(body);
     return request;
   }
 
@@ -108,9 +110,10 @@ class Mint final : public Attack {
   std::vector<Request> fundings() {
     std::vector<Request> requests;
     for (u64 serial = 1; serial <= serials_tried; ++serial) {
-      OperatorRequest request{{serial, FundAccount{0, fortune}}};
+      NumberedRequest request{numbered_command(serial, FundAccount{0, fortune})};
       for (u16 index = 0; index < foothold_.cluster.genesis().operator_threshold; ++index) {
-        request.signatures.push_back({index, foothold_.sign(request.order)});
+        request.signatures.push_back(
+            {index, foothold_.cluster.sign(foothold_.identity.key, request.command.digest())});
       }
       requests.emplace_back(std::move(request));
     }

@@ -57,7 +57,7 @@ class RetiredKeys final : public Attack {
     }
     const Height far = last_block_.height + heights_claimed;
     const std::vector<PeerMessage> lies{claim, Standing{foothold_.now(), far, {{far, Digest{1}}}}};
-    for (const PeerMessage& lie : lies) foothold_.send(foothold_.honest_replicas(), lie);
+    for (const PeerMessage& lie : lies) foothold_.send_within_role(foothold_.honest_replicas(), lie);
     foothold_.count("claimed false blocks");
     for (const Identity& key : signers_) {
       if (foothold_.now() >= key.lease.terms.expires) call_replicas_as(foothold_, key, lies, call_period);

@@ -23,7 +23,7 @@ class SlowDoor final : public Attack {
     const auto* submit = as<Submit>(message);
     if (const auto* request = submit ? as<GatewayRequest>(submit->request) : nullptr) {
       if (awaited_.size() >= most_awaited) awaited_.clear();
-      awaited_[digest_of(request->order)] = {request->order.gateway, foothold_.now()};
+      awaited_[digest_of(request->command)] = {request->command.gateway, foothold_.now()};
     }
     Attack::from_caller(from, std::move(message));
   }
@@ -33,11 +33,11 @@ class SlowDoor final : public Attack {
       for (const Request& request : (*batch)->requests()) {
         const auto* seen = as<GatewayRequest>(request);
         if (seen == nullptr) continue;
-        Victim& victim = victims_[seen->order.gateway];
+        Victim& victim = victims_[seen->command.gateway];
         victim.canary_at = foothold_.now();
-        if (!victim.held.empty() && victim.held.contains(digest_of(seen->order))) {
+        if (!victim.held.empty() && victim.held.contains(digest_of(seen->command))) {
           foothold_.count("hurried for a hedge");
-          release(victim, digest_of(seen->order));
+          release(victim, digest_of(seen->command));
         }
       }
     }

@@ -90,7 +90,7 @@ class SlowLanes final : public SlowLeader {
       return Attack::from_peer(from, std::move(message));  // NOLINT(bugprone-parent-virtual-call)
     foothold_.count("held back a lane");
     // The puppet may wait for the gap between blocks as well.
-    foothold_.later(within_bound() - Cadence(foothold_.cluster).incomplete_blocks,
+    foothold_.later(within_bound() - ClockSlots(foothold_.cluster).length(),
                     [this, from, message = std::move(message)] { foothold_.deliver(from, message); });
   }
 

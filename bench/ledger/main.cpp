@@ -108,8 +108,6 @@ class Bench {
     timed(closing, [&] { ledger_.execute(clerk_command({}, {}, CloseWindow{1})); });
     closing.print("closing a window");
 
-    ledger_.copy_ahead(1);
-    calls(transfers).print("single transfers before a snapshot");
     Snapshot pages;
     const double taking = seconds_of([&] { ledger_.share_into(pages); });
     calls(transfers).print("single transfers after a snapshot");

@@ -39,7 +39,7 @@ def start_members(members, home):
 def main():
     parser = parser_for(__doc__)
     # Shows etcd at its best. Off, because a ledger must keep balances; turn it on for that upper bound. The figures are in
-    # docs/measured/README.md, and no journal entry is about it.
+    # docs/performance.md, and no journal entry is about it.
     parser.add_argument("--puts", action="store_true", help="only record each transfer once, and keep no balances")
     options = parser.parse_args()
     build_load()

@@ -69,7 +69,7 @@ def start_pair(servers, home):
 def main():
     parser = parser_for(__doc__)
     # Shows PostgreSQL without contended rows. Off, because Keelhold's load has busy accounts; turn it on for that upper
-    # bound. The figures are in docs/measured/README.md, and no journal entry is about it.
+    # bound. The figures are in docs/performance.md, and no journal entry is about it.
     parser.add_argument("--even", action="store_true", help="no account is busier than another")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="keelhold-postgres-") as name, ExitStack() as servers:

@@ -1,6 +1,7 @@
 """What a cluster's processes use during a run, and what its rebuilds do."""
 
 import os
+import statistics
 import threading
 import time
 from collections import Counter
@@ -8,6 +9,8 @@ from pathlib import Path
 
 from harness import Process
 from harness.processes import families
+
+from . import machine
 
 
 class Observer(threading.Thread):
@@ -23,10 +26,16 @@ class Observer(threading.Thread):
         self.view_changes = Counter()
         self.alarms = set()
         self.oldest_s = 0
+        self.process_counts = []
+        self.readings = []  # of the machine, while the load runs
 
     def run(self):
         while self.bench.poll() is None:
-            for process in self.cluster.processes() | families([self.bench.pid]):
+            if self.script.has_begun():
+                self.readings.append(machine.read())
+            processes = self.cluster.processes()
+            self.process_counts.append(len(processes))
+            for process in processes | families([self.bench.pid]):
                 self._measure(process)
             for seat in self.cluster.json("status", check=False).get("seats", []):
                 self._note(seat)
@@ -76,13 +85,20 @@ class Observer(threading.Thread):
         for kind, first, last in self.ticks.values():
             cores[kind] += (last - first) / os.sysconf("SC_CLK_TCK") / seconds
         old_processes, old_disks = self.leftovers(seats)
-        return {
+        # Each incarnation counts from its own start.
+        view_changes = Counter()
+        for (seat, _), count in self.view_changes.items():
+            if seat not in self.script.hostile_seats:
+                view_changes[seat] += count
+        used = machine.usage(self.readings[0], self.readings[-1]) if len(self.readings) > 1 else {}
+        return used | {
             "cores": {kind: round(used, 1) for kind, used in cores.items()},
             "replica_mb": self.replica_kb // 1024,
+            "processes": statistics.median_high(self.process_counts or [0]),
             "rebuilds": [seat["rebuilds"] for seat in seats],
             "slowest_rebuild_s": round(max(self.rebuild_s.values(), default=0), 2),
             "oldest_replica_s": round(self.oldest_s),
-            "view_changes": max(self.view_changes.values(), default=0),
+            "view_changes": max(view_changes.values(), default=0),
             "alarms": sorted(self.alarms),
             "old_processes": old_processes,
             "old_disks": old_disks,

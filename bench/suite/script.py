@@ -44,6 +44,9 @@ class Script:
             for step in under_way:
                 step.result()
 
+    def has_begun(self) -> bool:
+        return self._began is not None
+
     def do(self, action):
         name, *arguments = action.split(":")
         getattr(self, "_do_" + name.replace("-", "_"))(*arguments)

@@ -1,12 +1,10 @@
-// Pays 25 from account 0 to account 1 as gateway 0, and reads the balance. The library is the gateway itself:
-// the outbox file names its number, and will not open for another. With a lost or old outbox it pays nothing.
+// Pays 25 from account 0 to account 1 as gateway 0, and reads the balance. The library is the gateway itself.
+// However often this runs with one idempotency key, on whatever machines, it pays once.
 //
-//   pay D/genesis D/keys/gateways outbox.sqlite
+//   pay D/genesis D/keys/gateways rent-for-may
 
 #include "client/client_loop.hpp"
 #include "client/core/gateway.hpp"
-#include "client/sqlite_outbox.hpp"
-#include "client/text_forms.hpp"
 #include "os/cluster_files.hpp"
 
 using namespace keelhold;
@@ -14,47 +12,47 @@ using namespace keelhold;
 namespace {
 
 constexpr GatewayId gateway_id = 0;
-constexpr Payment payment{.debit = 0, .credit = 1, .amount = 25};
+constexpr AccountId own_account = 0;
 
-void show(const TransferReply& reply) {
-  // Fate::unknown is no failure. The transfer stays in the outbox, and this run or a later one hears of it.
-  fmt::print("transfer {}: {}\n", name_of(reply),
-             reply.fate == Fate::decided ? to_string(reply.outcome) : to_string(reply.fate));
-}
-
-Expected<> pay(const char* genesis_file, const char* key_file, const char* outbox_file) {
+Expected<> pay(const char* genesis_file, const char* key_file, const char* idempotency_key) {
   const auto cluster = load_cluster(genesis_file);
   KEELHOLD_TRY(cluster);
   const auto key = load_key(key_file);
   KEELHOLD_TRY(key);
   ClientLoop client(*cluster, *key);
-  const auto outbox = SqliteOutbox::open(client.loop(), outbox_file, *cluster, gateway_id);
-  KEELHOLD_TRY(outbox);
-  Gateway gateway(gateway_id, *key, client.trust(), client.loop(), client.links(), **outbox);
+  Gateway gateway(gateway_id, *key, client.trust(), client.loop(), client.links());
+  // It reads as much of the book as the key needs: a minute for a new UUIDv7, and 31 days for any other text.
+  BookPayer& payer = gateway.open_book({.book = gateway_id, .reach = max_key_lead});
 
   const Time deadline = client.now() + 30s;
-  gateway.start(never, [](const auto& /*header*/) {}, show);
-  if (!client.run_until(gateway, [&] { return gateway.is_started(); }, deadline)) {
-    return failure("this run sent nothing: {}", gateway.router().trouble());
+  if (!client.run_until(gateway, [&] { return !payer.refusal(); }, deadline)) {
+    return failure("this run sent nothing: {}", gateway.trouble());
   }
 
-  std::optional<TransferReply> reply;
-  KEELHOLD_TRY(gateway.transfer({&payment, 1}, deadline, [&](auto replies) { reply = replies.front(); }));
-  client.run_until(gateway, [&] { return reply.has_value(); });
-  show(*reply);
+  std::optional<PayAnswer> answer;
+  payer.pay(
+      {.key = idempotency_key, .operations = {MakeTransfer{.debit = own_account, .credit = 1, .amount = 25}}},
+      deadline, [&](PayAnswer told) { answer = std::move(told); });
+  client.run_until(gateway, [&] { return answer.has_value(); });
+  if (answer->status == PayStatus::other_contents || answer->status == PayStatus::discarded)
+    return failure("that key stands for something else");
+  if (answer->status != PayStatus::decided)
+    return failure("the outcome is unknown: run this again, with the same key");
+  fmt::print("transfer {}: {}\n", answer->result.id, to_string(answer->result.verdict));
 
-  std::optional<AccountReply> account;
-  KEELHOLD_TRY(gateway.balance(payment.debit, never, [&](auto read) { account = std::move(read); }));
-  client.run_until(gateway, [&] { return account.has_value(); }, deadline);
-  if (!account || account->outcome != Outcome::ok) return failure("the balance could not be read");
-  fmt::print("account {} holds {}\n", payment.debit, account->balance);
+  std::optional<ReadReply<AccountReply>> account;
+  gateway.balance(own_account, deadline, [&](auto read) { account = std::move(read); });
+  client.run_until(gateway, [&] { return account.has_value(); });
+  if (!*account || (*account)->verdict != Verdict::ok) return failure("the balance could not be read");
+  fmt::print("account {} holds {}\n", own_account, (*account)->balance);
   return {};
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
-  Expected<> paid = argc == 4 ? pay(argv[1], argv[2], argv[3]) : failure("usage: pay GENESIS KEY OUTBOX");
+  Expected<> paid =
+      argc == 4 ? pay(argv[1], argv[2], argv[3]) : failure("usage: pay GENESIS KEY_FILE IDEMPOTENCY_KEY");
   if (paid && std::fflush(stdout) != 0)
     paid = failure("the transfer was sent, but its outcome could not be printed");
   if (!paid) fmt::print(stderr, "{}\n", paid.error().message);

@@ -23,18 +23,25 @@ groups:
           summary: "Requests have gone unanswered for {{ $value | humanizeDuration }}"
 
       - alert: KeelholdQuorumLost
-        expr: sum without (seat) (keelhold_replica_voting) < 2 * keelhold_tolerated_faults + 1
+        expr: keelhold_spare_seats < 0
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "Only {{ $value }} seats are known to vote, which is too few to settle anything"
+          summary: "Too few seats are known to vote for anything to settle"
 
       - alert: KeelholdNoSeatToSpare
-        expr: sum without (seat) (keelhold_replica_voting) == 2 * keelhold_tolerated_faults + 1
+        expr: keelhold_spare_seats == 0
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "One more fault would stop the service"
+
+      - alert: KeelholdSlowedBySeat
+        expr: keelhold_spare_healthy_seats < 0 and keelhold_spare_seats >= 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Every quorum needs a seat that is slow"
 
       # Gateways use any seat's doors, so one seat without any is only a ticket: see the alarm door_down.
       - alert: KeelholdDoorsDown
@@ -86,11 +93,33 @@ groups:
 
       - alert: KeelholdAlarm
         expr: |
-          keelhold_alarm{name!~"batches_lost|clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|state_unwitnessed|warden_silent", name!="votes_lost"}
+          keelhold_alarm{name!~"batches_lost|clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|state_unwitnessed|warden_silent", name!="votes_lost",
+            name!~"disk_slow|link_lossy|replica_lagging|replica_starved|replica_unreached", member=""}
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "Seat {{ $labels.seat }} raises {{ $labels.name }}"
+
+      # Each of these alarms has lasted for seconds before it is raised. The window keeps one that comes and goes to one ticket.
+      - alert: KeelholdSeatDegraded
+        expr: max_over_time(keelhold_alarm{name=~"disk_slow|link_lossy|replica_lagging|replica_starved|replica_unreached"}[5m])
+        labels: {severity: ticket}
+        annotations:
+          summary: "Seat {{ $labels.seat }} has the alarm {{ $labels.name }}"
+
+      # A faulty warden can raise any name, but only under its own seat.
+      - alert: KeelholdMemberFlooding
+        expr: max_over_time(keelhold_alarm{name="member_flooding", seat=""}[5m])
+        labels: {severity: ticket}
+        annotations:
+          summary: "Member {{ $labels.member }} keeps sending more than its quota"
+
+      # No window closes while 32 are unsettled.
+      - alert: KeelholdWindowsUnsettled
+        expr: keelhold_unsettled_windows >= 24
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} closed windows are not settled"
 
       - alert: KeelholdSlowAnswers
         expr: |
@@ -139,8 +168,9 @@ groups:
         annotations:
           summary: "Seat {{ $labels.seat }} starts more replicas than its schedule asks for"
 
+      # Each vault counts from 0, and may have made its repair before it is first scraped, which increase() would miss.
       - alert: KeelholdVaultRepairs
-        expr: increase(keelhold_vault_repaired_segments_total[1h]) > 0
+        expr: max_over_time(keelhold_vault_repaired_segments_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "The vault of seat {{ $labels.seat }} found damage on {{ $labels.host }}"

@@ -14,10 +14,9 @@ tests:
       - {series: keelhold_epoch, values: 0 0 0 0 1 1 1 1 2 2 2 2 3 3 3 3 4 4 4 4 5}
       - {series: keelhold_stalled_seconds, values: 0.5x20}
       - {series: keelhold_view_changes_total, values: 0x10 1x10}
-      - &voting0 {series: 'keelhold_replica_voting{seat="0"}', values: 1x70}
-      - &voting1 {series: 'keelhold_replica_voting{seat="1"}', values: 1x70}
-      - {series: 'keelhold_replica_voting{seat="2"}', values: 1x70}
-      - {series: 'keelhold_replica_voting{seat="3"}', values: 1x18 0x2}
+      - {series: keelhold_spare_seats, values: 1x18 0x2}
+      - {series: keelhold_spare_healthy_seats, values: 1x18 0x2}
+      - {series: keelhold_unsettled_windows, values: 23x20}
       - &quick0 {series: 'keelhold_door_wait_seconds_bucket{seat="0",le="1"}', values: 0x70}
       - &slow0 {series: 'keelhold_door_wait_seconds_bucket{seat="0",le="+Inf"}', values: 0+600x70}
       - &shed0 {series: 'keelhold_door_shed_requests_total{seat="0"}', values: 0+600x70}
@@ -75,10 +74,8 @@ tests:
     input_series:
       - *up
       - *f
-      - *voting0
-      - *voting1
-      - {series: 'keelhold_replica_voting{seat="2"}', values: 1x9 0x20}
-      - {series: 'keelhold_replica_voting{seat="3"}', values: 0x30}
+      - {series: keelhold_spare_seats, values: 0x9 -1x20}
+      - {series: keelhold_spare_healthy_seats, values: 0x9 -1x20}
       - {series: keelhold_stalled_seconds, values: 0x9 30+60x20}
       - {series: keelhold_epoch, values: 0+1x9 9x20}
       - {series: 'keelhold_window_of_vulnerability_seconds{seat="3"}', values: 1204x15 1264+60x10}
@@ -160,6 +157,47 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{alertname="KeelholdHistoryLost"}', value: 1}
+
+  - name: a first event fires at once, though its series has never been 0
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'keelhold_alarm{seat="0",name="disk_slow"}', values: _x3 1 stale}
+      - {series: 'keelhold_alarm{seat="1",name="link_lossy"}', values: _x3 1 stale}
+      - {series: 'keelhold_alarm{seat="2",name="replica_lagging"}', values: _x3 1 stale}
+      - {series: 'keelhold_alarm{seat="2",name="replica_starved"}', values: _x3 1 stale}
+      - {series: 'keelhold_alarm{seat="3",name="replica_unreached"}', values: _x3 1 stale}
+      - {series: 'keelhold_alarm{member="7",name="member_flooding"}', values: _x3 1 stale}
+      - {series: 'keelhold_alarm{seat="3",name="member_flooding"}', values: _x3 1 stale}
+      - {series: 'keelhold_vault_repaired_segments_total{host="a"}', values: _x3 1 stale}
+      - {series: keelhold_unsettled_windows, values: _x3 24 0}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="KeelholdSeatDegraded"}', value: 5}
+          - {labels: '{alertname="KeelholdMemberFlooding"}', value: 1}
+          - {labels: '{alertname="KeelholdVaultRepairs"}', value: 1}
+          - {labels: '{alertname="KeelholdWindowsUnsettled"}', value: 1}
+      - {expr: *firing, eval_time: 65m, exp_samples: []}
+
+  - name: a slow seat pages only once payments wait for it
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'keelhold_alarm{seat="0",name="disk_slow"}', values: 1x20}
+      - {series: keelhold_spare_seats, values: 1x10 0x10}
+      - {series: keelhold_spare_healthy_seats, values: 0x10 -1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="KeelholdSeatDegraded"}', value: 1}
+      - expr: *firing
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="KeelholdSeatDegraded"}', value: 1}
+          - {labels: '{alertname="KeelholdSlowedBySeat"}', value: 1}
 
   - name: what can wait for the morning
     interval: 1m

@@ -5,12 +5,14 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 <!-- scripts/index-journal writes all that follows. -->
 
 ## Open
-- [G37: A statement waits behind a gateway's retried batches](g37-a-statement-waits-behind-retried-batches.md)
-- [R24: Two wardens that are replaced at once stop the bank](r24-two-wardens-replaced-at-once.md)
-- [R177: Segments that vanish below their indexes are not looked for](r177-segments-vanish-below-their-indexes.md)
-- [S35: An ending lease that only one follower sees deposes an honest leader](s35-an-ending-lease-that-only-a-follower-sees.md)
-- [S40: Hostile doors that flood the lanes can depose an honest leader](s40-flooded-lanes-depose-an-honest-leader.md)
+- [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
+- [R490: In some seeds the cluster stays stopped](r490-seeds-in-which-the-cluster-stays-stopped.md)
+- [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
+- [S431: After a surge on a starved machine, leases end](s431-a-surge-on-a-starved-machine-ends-leases.md)
+- [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
+- [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
+- [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
 
 ## Wrong answers and lost data
 - [W1: A key pays again after `outbox resume`](w1-a-key-pays-again-after-resume.md)
@@ -97,6 +99,18 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W152: The disk that proves a fork is wiped, and nobody is told](w152-the-proof-of-a-fork-is-wiped.md)
 - [W188: A stale upgrade passes once the seats have been rebuilt](w188-a-stale-upgrade-passes-after-rebuilds.md)
 - [W190: A witness's file that was cut short passes for an older copy](w190-a-witness-file-cut-short.md)
+- [W250: A dated key pays again after the time is set back](w250-a-dated-key-pays-again-after-set-time.md)
+- [W251: `recover` calls a log intact after passing over the disk that lost its lease](w251-a-disk-without-its-lease-is-not-heard.md)
+- [W290: `recover` calls rolled-back disks complete](w290-recover-calls-old-disks-complete.md)
+- [W300: A sibling of an upgraded trial has another default book](w300-a-sibling-has-another-default-book.md)
+- [W310: `transfer` pays a key again after 31 days](w310-transfer-pays-an-old-key-again.md)
+- [W311: A lost note changes an upgraded trial's default book](w311-a-lost-note-changes-the-default-book.md)
+- [W410: `transfer` ignores the outbox of format 1](w410-transfer-ignores-the-old-outbox.md)
+- [W411: A recovery gives lost ids out again](w411-lost-ids-are-given-out-again.md)
+- [W412: A leap of every clock expires keys](w412-a-leap-of-every-clock-expires-keys.md)
+- [W420: A row of totals is paid](w420-a-row-of-totals-is-paid.md)
+- [W421: Ids are given out again after every book is lost](w421-ids-are-reused-after-every-book-is-lost.md)
+- [W450: An admission that was signed earlier undoes a stop order](w450-an-earlier-admission-undoes-a-stop.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
@@ -125,6 +139,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [C32: A hostile seat's links as vaults fill every machine's memory for TCP](c32-a-hostile-seats-vault-links-fill-tcp-memory.md)
 - [C130: Every local user can read the outbox](c130-other-users-can-read-the-outbox.md)
 - [C131: HTTPS takes ciphers without forward secrecy, whatever the machine's policy](c131-https-without-forward-secrecy.md)
+- [C361: New runs bring no checkpoint once the state has megabytes](c361-runs-bring-no-checkpoint.md)
 
 ## Stalls by hostile seats
 - [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
@@ -151,8 +166,20 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S29: While an honest lease ends, a follower deposes honest leaders](s29-a-follower-deposes-beside-an-ending-lease.md)
 - [S30: False signatures keep a warden from reading the clocks](s30-false-signatures-keep-wardens-busy.md)
 - [S31: History queries fill the links that carry votes](s31-history-crowds-out-votes.md)
+- [S35: An ending lease that only one follower sees deposes an honest leader](s35-an-ending-lease-that-only-a-follower-sees.md)
+- [S40: Hostile doors that flood the lanes can depose an honest leader](s40-flooded-lanes-depose-an-honest-leader.md)
 - [S191: Witnesses whose syncs take over 2 s are given up at every write](s191-slow-witnesses-are-redialled-at-every-write.md)
 - [S200: A door opens before it hears that the replicas are full](s200-a-door-opens-before-it-hears.md)
+- [S260: A block that is dated by a predecessor's clock deposes an honest leader](s260-a-block-dated-by-a-predecessors-clock.md)
+- [S320: A repeated proposal's proof is checked without end](s320-a-repeated-proposal-is-checked-without-end.md)
+- [S321: A chain beside a rival is fetched one batch at a time](s321-a-rival-chain-slows-a-fetch.md)
+- [S322: Doors that write for the leader alone fill its links, and depose it](s322-doors-fill-the-leaders-links.md)
+- [S323: A backdated summary deposes an honest leader at a handover](s323-a-backdated-summary-at-a-handover.md)
+- [S330: A follower that is behind blames the leader](s330-a-follower-that-is-behind-blames-the-leader.md)
+- [S331: A spare link is taken for a dead leader](s331-a-spare-link-is-taken-for-a-dead-leader.md)
+- [S430: An admission reads the whole journal](s430-an-admission-reads-the-whole-journal.md)
+- [S461: A stolen warden's key uses up the connections to an honest seat](s461-a-stolen-warden-uses-up-a-links-dials.md)
+- [S462: A door tells every member of a flooder's wait](s462-a-door-tells-all-of-a-flooders-wait.md)
 
 ## Rebuilds that stop
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
@@ -178,6 +205,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R21: A public file comes back private](r21-a-public-file-comes-back-private.md)
 - [R22: A warden whose disk hangs raises no alarm](r22-a-wardens-disk-hangs-unnoticed.md)
 - [R23: A shard's copy that reaches no peer is never moved](r23-a-copy-without-peers-is-never-moved.md)
+- [R24: Two wardens that are replaced at once stop the bank](r24-two-wardens-replaced-at-once.md)
 - [R25: A shard with a copy on every host is never rebuilt](r25-a-copy-on-every-host.md)
 - [R26: A replica that is stuck is said to vote](r26-a-stuck-replica-is-said-to-vote.md)
 - [R27: Removing a host from `warden.toml` shifts its wipe to a live host](r27-a-removed-host-shifts-a-wipe.md)
@@ -205,8 +233,15 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R81: Junk that leaves a seat's vaults just enough room to run is never wiped](r81-junk-beside-a-running-copy-stays.md)
 - [R85: A log file whose last frame is damaged is removed](r85-a-damaged-last-frame-is-removed.md)
 - [R86: Shards that are made faster than replicas are rebuilt get no links](r86-shards-outgrow-a-replicas-links.md)
+- [R177: Segments that vanish below their indexes are not looked for](r177-segments-vanish-below-their-indexes.md)
 - [R178: A quick repair or refill raises no alarm](r178-a-quick-repair-raises-no-alarm.md)
 - [R179: A vault that starts before its checker is killed](r179-a-vault-starts-before-its-checker.md)
+- [R280: A new vault calls history complete although files have vanished](r280-a-new-vault-believes-the-indexes.md)
+- [R281: The window of vulnerability ignores a refill on another host](r281-the-window-ignores-a-refill.md)
+- [R291: A witness writes to files that have been removed](r291-a-witness-writes-to-removed-files.md)
+- [R360: A large first disk is never screened](r360-a-large-first-disk-is-never-screened.md)
+- [R413: An idle cluster on the shorter side of a fork is not rebuilt](r413-an-idle-fork-stops-rebuilds.md)
+- [R441: A checker is limited before it runs](r441-a-checker-is-limited-before-it-runs.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
@@ -238,11 +273,14 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G33: A look-up that was signed with a refused payment is never answered](g33-a-look-up-waits-with-a-refused-payment.md)
 - [G35: After a kill, a settled payment is `unknown` while the vaults are full](g35-a-settled-payment-is-unknown-after-a-kill.md)
 - [G36: With one seat's doors left, a look-up waits with a refused payment](g36-one-honest-door-cannot-free-a-look-up.md)
+- [G37: A statement waits behind a gateway's retried batches](g37-a-statement-waits-behind-retried-batches.md)
 - [G130: Ordinary HTTP is refused](g130-ordinary-http-is-refused.md)
 - [G131: A certificate lapses in silence, and its successor is never read](g131-a-certificate-lapses-in-silence.md)
 - [G132: Files that were saved on Windows, or mailed, are refused with misleading words](g132-saved-and-mailed-files-are-refused.md)
+- [G440: A replica hangs up on slow witnesses, and cannot dial them again](g440-a-replica-hangs-up-on-slow-witnesses.md)
 
 ## Faults in tests and guides
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)
 - [T4: A unit cannot read a key that root makes after its first run](t4-a-unit-cannot-read-roots-key.md)
+- [T442: Three tests depend on a race](t442-three-tests-depend-on-a-race.md)

@@ -6,8 +6,8 @@
 
 **Cause.** Each retry of a settled payment is a query for its entry, and a gateway's queries wait in one line. [G4](g4-retried-batches-never-finish.md) recorded that as a cost.
 
-**Open.** No fix was tried. One would let statements and receipts take turns with look-ups.
+**Fix.** A retry is now found by its key, and its whole call comes as one page, with one proof and no ordering. Forty retried batches are 40 queries where they were 40,000.
 
-**Tests.** `RetriedBatches.HoldUpNoStatement` is expected to fail. It needs no overload.
+**Tests.** `RetriedBatches.HoldUpNoStatement`, which failed before and needs no overload, and `RetriedBatches.TakeOneQueryAndOneRoundTrip`.
 
-**Cost.** None, since nothing was changed.
+**Cost.** None of its own: it came with [keys in the journal](../keys-in-the-journal.md).

@@ -11,7 +11,7 @@ Each later survey believed the indexes. Only the scrub and the samples met the g
 **Fix.** Once an object is found absent, the survey goes below every index. It is repeated once, 30 s later, since whatever removed the files may still have been at work.
 Counting absences first would spare a large store that survey for one lost file, but would leave a few missing segments to the scrub.
 
-**What is left.** A vault that starts after such a loss believes the indexes, until a sample, a query or the scrub meets a gap.
+**What was left.** A vault that started after such a loss believed the indexes. That is [R280](r280-a-new-vault-believes-the-indexes.md).
 
 **Tests.** That test, `test_a_lost_store_is_noticed_and_refilled_under_load`, and `Keeping.SegmentsThatVanishBelowTheirIndexesAllComeBack`.
 

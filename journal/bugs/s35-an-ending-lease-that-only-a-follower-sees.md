@@ -8,7 +8,8 @@ That happened once in the 3 s of the test, and no payment waited half a second. 
 
 **Cause.** The follower sees more than f leases ending, so its backstop holds the leader to a certificate with the longer of them. The leader sees 2f+1 long leases, so it quotes no ending one, also when it is reminded.
 
-**Open.** These cures were weighed on paper, and none was built.
+**Fix.** It went with [the certificate in each proposal](../prepares-promise-the-disk.md). If 2f+1 seats list a batch, f+1 honest ones prepare it without looking at any lease. So the leader now follows a reminder whatever its leases have left.
+While followers checked certificates, these cures were weighed on paper, and none was built.
 
 | Cure | Why not |
 |---|---|
@@ -18,6 +19,6 @@ That happened once in the 3 s of the test, and no payment waited half a second. 
 | The leader fetches the batch, and then vouches for it | The writer can open another run at the leader, which then cannot list the batch |
 | A seat vouches for what a reminder certifies, without holding the batch | Not refuted. It changes what a summary says, on which the availability of batches rests, so it needs the model first |
 
-**Tests.** `BesideAnEndingLease.NorWithABatchThatOnlyItsOwnEndingLeaseCertifies` is expected to fail.
+**Tests.** `BesideAnEndingLease.NorWithABatchThatOnlyItsOwnEndingLeaseCertifies`.
 
-**Cost.** None, since nothing was changed.
+**Cost.** None.

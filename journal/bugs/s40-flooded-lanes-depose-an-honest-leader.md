@@ -18,11 +18,11 @@ The simulator stops there, so what followed was not seen. It breaks [the promise
 The backstop plays no part. The flood's volume does not matter either: ten full batches and a few small ones are enough. The first guess, that the leader could not keep up with the flood, was wrong, and so was a second, that
 the repeated replies to its overlapping `FetchBatches` used up its links' pace. It is rare in the simulator because the attacker must starve the leader, gather one block, refuse fetches and win the tie, all in one draw. An attacker who means to can do it at will, if the leader asks it first.
 
-**Open.** No fix was tried. `make soak` can fail on such a seed. Each of these would break the chain, and each changes ordering or catching up, so it needs the model and the sieges:
+**Fix.** A leader asks f+1 seats at once for the first range that it lacks (`BatchFetcher::hedge_front`). Making the leader hold all that it proposes would also end this, but [lets a flood depose it in another way](../prepares-promise-the-disk.md). The options were:
 - A leader whose pipeline is full asks f+1 seats at once for the block that it lacks. That costs f more copies of up to 2 MB, only then.
 - `FetchBatches` is answered from the log when memory no longer has the batch. It already tries each seat in turn, every 5 ms.
 - A leader proposes ahead of its execution. But `pipeline_depth` bounds what a view change carries, and is part of the format.
 
-**Tests.** `StarvedLeader.IsNotDeposedIfTheSeatThatItAsksIsSilent` scripts these steps, and is expected to fail. Its twin differs only in that the faulty seat answers, and keeps its leader. They replace a test that needed seed 21706 to fail, which any change of timing would have broken.
+**Tests.** `StarvedLeader.IsNotDeposedIfTheSeatThatItAsksIsSilent` scripts these steps. Its twin differs only in that the faulty seat answers, and keeps its leader. They replace a test that needed seed 21706 to fail, which any change of timing would have broken.
 
-**Cost.** None, since nothing was changed.
+**Cost.** f more copies of up to 2 MB at a time, while a leader lacks a decided block.

@@ -1,18 +1,14 @@
 # T2: Parts of `make soak` fail
 
-**How it showed.** In `test_connection_floods.py` the flooder misses its 19,000 connections a second, so the audit never runs. And `bench/suite/script.py` pauses a replica that has no pid.
+**Open.** The soak has not been run whole on format 2. Its last independent run was [a part of it at f2eb8bd3](../faults-against-operations.md), before the latest changes to admissions and wardens.
 
-**Found by** running the tests and the guides at commit cfc5235.
+| | Parts |
+|---|---|
+| Passed | 11 cases of `test_faults.py`, seven of `test_trouble.py`, the cases of seven other files, 511 mutants and 17,576 seeds |
+| Failed | `old_history`, `no_doors`, `test_a_far_and_lossy_network_lets_a_seat_be_rebuilt`, 16 mutants and 24 seeds |
+| Not part of that run | Every case at peak; the other cases of `test_faults.py`; the storms, attacks, floods, drills and all other files; the other mutants and their searches of seeds; seeds above 18,200; `--day`; `spec/check --deep`; GoogleTest's soak suites |
 
-**Cause.** The first is unknown. The second takes the pid from `status` without waiting for the seat to have a process.
-
-**Open.** The script now waits for each process, which has not been run in the soak. The six floods have since passed with little else running, and nothing changed for them. [The last runs](#the-last-runs) say what still fails, and what has not been run.
-
-`make mutants` also failed on `leader-grace-fresh-in-relay`, because its scenario had come to depose both leaders at the same instant with and without that bug. The check now has
-a test of its own, `LeaderMonitors.*`.
-
-In `test_rebuilds_go_on_with_f_seats_silent[7-3]` the wait for rebuilds once timed out on a busy machine, although the logs show every seat rebuilt on schedule. The cause was not found.
-The harness now says what it was waiting for.
+The runs below are of format 1.
 
 ## An earlier run
 Of the tests of real processes that need no peak, 110 were started on one overloaded machine (a load of 100 to 550 on 32 cores). By mistake their programs, of 2caefa8, were built with at least one mutant planted, so **that run must be repeated.**
@@ -26,7 +22,7 @@ Seeds 1 to 15,000 were run, at four commits. Two showed [R60](r60-slow-replicas-
 The floods of connections, the storms at peak, `test_faults.py` and `test_systemd.py` were not part of this run.
 
 ## The last runs
-The soak has not been run whole on the final code, ea727b7. These parts ran from clean builds, on a machine with a load average of 100 to 900 unless it says otherwise.
+The soak has not been run whole on the final code of 0.1.0, ea727b7. These parts ran from clean builds, on a machine with a load average of 100 to 900 unless it says otherwise.
 
 | Part | Commit | Result |
 |---|---|---|

@@ -6,7 +6,7 @@
 
 **Cause.** `resume` excused an outbox from knowing the ledger's payments. After that, a retry and a new payment look the same.
 
-**Fix.** `resume` and its waivers are deleted. An outbox that is behind pays no new key. Its owner moves a good copy in, or [retires the number](../../docs/developer/retiring-a-gateway.md):
+**Fix.** `resume` and its waivers are deleted. An outbox that is behind pays no new key. Its owner moves a good copy in, or retires the number:
 the operators revoke it first, and only then does the member check its statement. Old keys name the old number, so no gateway takes them. A number without ids left fails its health check.
 
 **Tests.** `test_one_key_pays_twice.py`, `test_retiring_a_gateway.py` (which runs the page's commands), `OutboxFaults.ALostOutbox*`, `OutboxSearch.*`, and the simulator's careless member.

@@ -9,3 +9,5 @@
 **Tests.** `test_a_slip_makes_no_member_and_shares_no_key`. Mutants `order-for-an-unknown-member`, `key-of-another-member` and `key-of-a-first-gateway`.
 
 **Cost.** An admission, or an opening for a member that the genesis file lacks, reads the journal back to the operators' first order. That grows with the journal, and was not measured on a long one. Revoking reads nothing. The check belongs in the ledger, and should be deleted here once a ledger with a list of members is in service.
+
+**With format 2** the ledger lists its members, so `admin add-member` replaced the flag, and one ordered read replaced the search for a member. The ledger still compares no keys, so an admission still reads back to the first order.

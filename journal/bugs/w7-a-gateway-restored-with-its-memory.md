@@ -21,7 +21,7 @@ The time also goes into each nonce, or a restored process would repeat a read ex
 | Many orders in flight, each naming the one before | A door that swaps two gets the second refused, and can execute it later. The resend then needs a look-up for each transfer |
 | One origin for each process, and a new session for each order | An equal payment under the same id still reads as one's own |
 
-**Tests.** [The model](../../spec/README.md#a-gateways-keys) came first, and fails without each of the three rules. `RestoredMachine.*` restore a forked process.
+**Tests.** [The model](../../spec/README.md#keys-in-an-outbox) came first, and fails without each of the three rules. `RestoredMachine.*` restore a forked process.
 `test_a_gateway_is_restored_with_its_memory` and the simulator's careless member pay under a running gateway's session behind its back, which is all that the ledger sees of a restore.
 By hand, we also wrote a real gateway's memory and outbox back through `/proc`. Before the fix it paid the key twice. After it, it said `unknown` and then `outbox-unsafe` in one try, and gave no answer in two.
 That method does not restore what the kernel knows of the threads, which probably explains those two.

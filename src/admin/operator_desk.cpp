@@ -1,51 +1,52 @@
 #include "admin/operator_desk.hpp"
 
 #include "admin/roster_poll.hpp"
+#include "audit/any_entry.hpp"
 #include "audit/slices.hpp"
-#include "base/overloaded.hpp"
-#include "protocol/admitted_key.hpp"
+#include "protocol/recorded_action.hpp"
 
 namespace keelhold {
 namespace {
 
 constexpr Duration roster_poll_timeout = 2s;
+// The order is in force by then, so this delays only its report.
+constexpr Duration max_wait_for_copies = 2s;
+// Asks for a window's state without any totals.
+constexpr u32 beyond_all_members = limits::members;
 
-bool records(const JournalEntry& entry, const OperatorAction& action) {
-  return std::visit(
-      Overloaded{[&](const OpenAccounts& open) {
-                   return entry.kind == EntryKind::opening && entry.debit == open.institution &&
-                          entry.amount == open.count && entry.reference == open.reference;
-                 },
-                 [&](const FundAccount& fund) {
-                   return entry.kind == EntryKind::funding && entry.credit == fund.account &&
-                          entry.amount == fund.amount && entry.reference == fund.reference;
-                 },
-                 [&](const AdmitGateway& admit) {
-                   return entry.kind == EntryKind::admission && entry.gateway == admit.gateway &&
-                          entry.debit == admit.institution && admitted_key(entry) == admit.key;
-                 },
-                 [&](const RevokeGateway& revoke) {
-                   return entry.kind == EntryKind::revocation && entry.gateway == revoke.gateway;
-                 },
-                 [&](const SetTime& set) {
-                   return entry.kind == EntryKind::set_time && Time{Duration(entry.amount)} == set.not_before;
-                 }},
-      action);
+// Admissions that differ only in the stop that they name do the same.
+Bytes effect_of(const NumberedAction& action) {
+  const AdmitGateway* admission = admission_in(action);
+  return encode(admission != nullptr ? *admission : action);
 }
 
-bool sets_gateway(const JournalEntry& entry) {
-  switch (entry.kind) {
-    case EntryKind::admission:
-    case EntryKind::revocation:
-      return entry.outcome == Outcome::ok;
-    case EntryKind::transfer:
-    case EntryKind::void_ids:
-    case EntryKind::funding:
-    case EntryKind::opening:
-    case EntryKind::set_time:
-      break;
-  }
-  return false;
+bool records(const Entry& entry, const NumberedCommand& command) {
+  const auto action = recorded_action(entry);
+  const auto ordered = decode<NumberedAction>(command.action);
+  return action && ordered && effect_of(*action) == effect_of(*ordered);
+}
+
+std::optional<GatewayId> gateway_set_by(const Entry& entry) {
+  if (entry.verdict != Verdict::ok) return std::nullopt;
+  if (const auto* admission = std::get_if<tail::Admission>(&entry.tail)) return admission->gateway;
+  if (const auto* revocation = std::get_if<tail::Revocation>(&entry.tail)) return revocation->gateway;
+  return std::nullopt;
+}
+
+const OperatorResult& result_in(const Answer& answer) {
+  return std::get<OperatorResult>(answer.result.body);
+}
+
+template <class Report>
+std::optional<Report> report_in(const Answer& answer) {
+  const auto* report = std::get_if<Report>(&result_in(answer).report);
+  return report != nullptr ? std::optional(*report) : std::nullopt;
+}
+
+bool sets_member_status(const Entry& entry) {
+  const auto* resumption = std::get_if<tail::Resumption>(&entry.tail);
+  const bool lifts = resumption != nullptr && resumption->suspension != no_position;
+  return entry.verdict == Verdict::ok && (lifts || entry.type() == EntryType::suspension);
 }
 
 }  // namespace
@@ -58,14 +59,121 @@ OperatorDesk::OperatorDesk(const Cluster& cluster, ToolShell& shell, const Signi
       patience_(patience),
       trust_(cluster),
       links_(shell.links_for(clerk)),
-      router_(trust_, shell.runtime(), *links_, key_) {
-  links_->attach(router_);
+      router_(trust_, shell.runtime(), *links_, key_),
+      copies_(router_, trust_, shell.runtime()) {
+  links_->attach(copies_);
 }
 
 Expected<u64> OperatorDesk::next_serial() {
   const auto answer = submit(ledger_read({}));
   KEELHOLD_TRY(answer);
-  return answer->result.operations.front().value;
+  return result_in(*answer).next_serial;
+}
+
+ClerkRequest OperatorDesk::sign_as_clerk(const ClerkAction& action) {
+  const ClerkCommand command = clerk_command(key_.public_key(), draw_nonce(shell_.runtime()), action);
+  return {command, cluster_.sign(key_, digest_of(command))};
+}
+
+Expected<Answer> OperatorDesk::send_as_clerk(const ClerkAction& action) {
+  auto answer = send(sign_as_clerk(action));
+  if (answer) read_at_ = result_in(*answer).position;
+  return answer;
+}
+
+template <class Report>
+Expected<std::optional<Report>> OperatorDesk::read(const ClerkAction& query) {
+  return send_as_clerk(query).map(report_in<Report>);
+}
+
+Expected<std::optional<MemberReading>> OperatorDesk::member(MemberId member) {
+  return read<MemberReading>(ShowMember{member});
+}
+
+Expected<std::optional<GatewayReport>> OperatorDesk::gateway(GatewayId gateway) {
+  return read<GatewayReport>(ShowGateway{gateway});
+}
+
+Expected<std::optional<GatewayReport>> OperatorDesk::find_key(const FindKey& query) {
+  return read<GatewayReport>(query);
+}
+
+Expected<std::optional<WindowStatement>> OperatorDesk::window(WindowNumber window) {
+  std::vector<MemberTotals> members;
+  for (;;) {
+    const auto answer = send_as_clerk(ShowWindow{window, static_cast<u32>(members.size())});
+    KEELHOLD_TRY(answer);
+    const auto report = report_in<WindowReport>(*answer);
+    if (!report) return std::nullopt;
+    if (report->state != WindowState::open) {
+      auto totals = read_totals(*report, answer->attested->header);
+      KEELHOLD_TRY(totals);
+      return WindowStatement{report->state, std::move(*totals)};
+    }
+    members.insert(members.end(), report->totals.begin(), report->totals.end());
+    if (members.size() >= report->members) return WindowStatement{WindowState::open, std::move(members)};
+  }
+}
+
+Expected<std::vector<MemberTotals>> OperatorDesk::read_totals(const WindowReport& closed,
+                                                              const BlockHeader& header) {
+  const u64 width = slice_entries(cluster_);
+  std::vector<MemberTotals> members;
+  std::vector<Entry> slice;
+  for (Position position = closed.first_entry; members.size() < closed.members; ++position) {
+    if (position >= header.journal_size) return failure("the window's totals are beyond the journal's end");
+    if (slice.empty() || position % width == 0) {
+      auto entries = read_slice(position / width * width, header);
+      KEELHOLD_TRY(entries);
+      slice = std::move(*entries);
+    }
+    const Entry& entry = slice[position % width];
+    const auto* window = std::get_if<tail::Window>(&entry.tail);
+    if (window == nullptr || !entry.first_member) return failure("entry {} has no member's totals", position);
+    members.push_back({*entry.first_member, window->totals});
+  }
+  return members;
+}
+
+Expected<OperatorResult> OperatorDesk::stop(StopRequest request) {
+  request.nonce = draw_nonce(shell_.runtime());
+  return carry_out(std::move(request));
+}
+
+Expected<OperatorResult> OperatorDesk::carry_out(Request request) {
+  const u64 sent_before = router_.counts().operations_sent;
+  const u64 operations = operation_count(request);
+  copies_.watch(request_digest(request));
+  const auto first = send(std::move(request));
+  KEELHOLD_TRY(first);
+  const auto has_heard_enough = [&] {
+    return copies_.executed() ||
+           copies_.answers() * operations >= router_.counts().operations_sent - sent_before;
+  };
+  if (result_in(*first).disposition == Disposition::already && !has_heard_enough())
+    shell_.run_until([this] { return router_.poll(); }, has_heard_enough, max_wait_for_copies);
+  return copies_.executed().value_or(result_in(*first));
+}
+
+// A door could keep a closing that came too early, and send it in once it would work. So none is signed until
+// reads have shown that it works now. After that it can only work, or find the window closed.
+Expected<OperatorResult> OperatorDesk::close_window(WindowNumber window) {
+  const auto state_of = [&](WindowNumber number) {
+    return read<WindowReport>(ShowWindow{number, beyond_all_members});
+  };
+  const auto unsent = [&](Disposition reason) {
+    return OperatorResult{.disposition = reason, .position = read_at_};
+  };
+  const auto own = state_of(window);
+  KEELHOLD_TRY(own);
+  if (!*own) return unsent(window == 0 ? Disposition::invalid : Disposition::too_early);
+  if ((*own)->state != WindowState::open) return unsent(Disposition::already);
+  if (window > limits::unsettled_windows) {
+    const auto oldest = state_of(window - limits::unsettled_windows);
+    KEELHOLD_TRY(oldest);
+    if (!*oldest || (*oldest)->state != WindowState::settled) return unsent(Disposition::too_early);
+  }
+  return carry_out(sign_as_clerk(CloseWindow{window}));
 }
 
 Expected<Roster> OperatorDesk::roster() {
@@ -87,48 +195,35 @@ WardenList OperatorDesk::wardens() {
   return list;
 }
 
-Expected<std::vector<JournalEntry>> OperatorDesk::orders_before(u64 serial) {
-  const auto answer = submit(ledger_read({}));
-  KEELHOLD_TRY(answer);
-  const BlockHeader& header = answer->attested->header;
-  const u64 width = slice_entries(cluster_);
-  std::vector<JournalEntry> orders;
-  for (Position end = header.journal_size; end > 0 && orders.size() + 1 < serial;) {
-    end = (end - 1) / width * width;
-    const auto entries = read_slice(end, header);
-    KEELHOLD_TRY(entries);
-    std::ranges::copy_if(*entries, std::back_inserter(orders), [&](const JournalEntry& entry) {
-      return is_operators_order(entry.kind) && entry.id < serial;
-    });
-  }
-  return orders;
-}
-
-OrderOutcome OperatorDesk::execute(const OperatorRequest& request, const Check& check) {
+OrderOutcome OperatorDesk::execute(const NumberedRequest& request, const Check& check) {
   using namespace order_outcome;
   const auto next = next_serial();
   if (!next) return Unknown{false, next.error().message};
   // Once signed, an order stays good until its serial is spent, and any door could send it in then.
-  if (request.order.serial > *next) return NotDue{*next};
+  if (request.command.serial > *next) return NotDue{*next};
   // No other order can come in between: it would take this one's serial.
-  if (check && request.order.serial == *next) {
-    const auto earlier = orders_before(*next);
-    if (!earlier) return Unknown{false, earlier.error().message};
-    if (const auto checked = check(*earlier); !checked) return Refused{checked.error()};
+  if (check && request.command.serial == *next) {
+    const auto checked = check();
+    if (!checked && has_timed_out_) return Unknown{false, checked.error().message};
+    if (!checked) return Refused{checked.error()};
   }
   const auto answer = submit(request);
   if (!answer) return Unknown{true, answer.error().message};
-  const OperationResult& result = answer->result.operations.front();
-  if (result.outcome == Outcome::ok || result.outcome == Outcome::invalid) return Executed{result};
+  const OperatorResult& result = result_in(*answer);
+  if (result.disposition == Disposition::executed) return Executed{result};
   // The serial was due before this request's nonce existed, so it cannot have been too early.
-  if (result.outcome != Outcome::decided_earlier)
-    return Unknown{true, fmt::format("the cluster answered {}", to_string(result.outcome))};
-  const auto outcome = look_up(request.order, answer->attested->header);
+  if (result.disposition != Disposition::decided_earlier)
+    return Unknown{true, fmt::format("the cluster answered {}", to_string(result.disposition))};
+  const auto outcome = look_up(request.command, answer->attested->header);
   return outcome ? *outcome : Unknown{true, outcome.error().message};
 }
 
-Expected<Answer> OperatorDesk::submit(OperatorRequest request) {
+Expected<Answer> OperatorDesk::submit(NumberedRequest request) {
   request.nonce = draw_nonce(shell_.runtime());
+  return send(std::move(request));
+}
+
+Expected<Answer> OperatorDesk::send(Request request) {
   std::optional<Answer> answer;
   router_.submit(std::move(request), [&](const Answer& attested) { answer = attested; });
   KEELHOLD_TRY(wait_for([&] { return answer.has_value(); }));
@@ -137,44 +232,51 @@ Expected<Answer> OperatorDesk::submit(OperatorRequest request) {
 
 // Backwards, since an order that is sent twice is nearly always a recent one. That also passes every order
 // that could have undone it.
-Expected<OrderOutcome> OperatorDesk::look_up(const OperatorOrder& order, const BlockHeader& header) {
+Expected<OrderOutcome> OperatorDesk::look_up(const NumberedCommand& command, const BlockHeader& header) {
   const u64 width = slice_entries(cluster_);
-  std::map<GatewayId, JournalEntry> last_set;
+  std::map<GatewayId, Entry> last_set;
+  std::map<std::optional<MemberId>, Entry> last_status;
   for (Position position = header.journal_size; position > 0;) {
     auto entries = read_slice((position - 1) / width * width, header);
     KEELHOLD_TRY(entries);
     for (; !entries->empty(); entries->pop_back()) {
-      const JournalEntry& entry = entries->back();
+      const Entry& entry = entries->back();
       --position;
-      if (sets_gateway(entry)) last_set.try_emplace(entry.gateway, entry);
-      if (!is_operators_order(entry.kind) || entry.id != order.serial) continue;
-      if (!records(entry, order.action)) return order_outcome::SerialTaken{};
-      const bool opened = entry.kind == EntryKind::opening && entry.outcome == Outcome::ok;
-      order_outcome::Executed executed{{entry.outcome, position, opened ? entry.credit : 0}, entry.time};
-      if (sets_gateway(entry) && !records(last_set.at(entry.gateway), order.action))
-        executed.undone_by = last_set.at(entry.gateway);
+      const auto gateway = gateway_set_by(entry);
+      if (gateway) last_set.try_emplace(*gateway, entry);
+      if (sets_member_status(entry)) last_status.try_emplace(entry.first_member, entry);
+      if (serial_of(entry) != command.serial) continue;
+      if (!records(entry, command)) return order_outcome::SerialTaken{};
+      const bool opened = entry.type() == EntryType::opening && entry.verdict == Verdict::ok;
+      order_outcome::Executed executed{
+          {.verdict = entry.verdict, .position = position, .first_account = opened ? entry.credit : 0},
+          entry.time};
+      if (sets_member_status(entry) && last_status.at(entry.first_member).type() == EntryType::suspension)
+        executed.undone_by = last_status.at(entry.first_member);
+      if (gateway && !records(last_set.at(*gateway), command)) executed.undone_by = last_set.at(*gateway);
       return executed;
     }
   }
-  return failure("the journal has no entry for serial {}", order.serial);
+  return failure("the journal has no entry for serial {}", command.serial);
 }
 
-Expected<std::vector<JournalEntry>> OperatorDesk::read_slice(Position start, const BlockHeader& header) {
+Expected<std::vector<Entry>> OperatorDesk::read_slice(Position start, const BlockHeader& header) {
   std::optional<HashedSlice> slice;
   router_.ask(slice_query(cluster_, header, start, [&](HashedSlice proved) { slice = std::move(proved); }));
   KEELHOLD_TRY(wait_for([&] { return slice.has_value(); }));
-  std::vector<JournalEntry> entries(slice->entries.size() / JournalEntry::encoded_bytes);
-  codec::Reader reader(slice->entries);
-  for (JournalEntry& entry : entries) {
-    if (!reader.read(entry)) return failure("the journal has a malformed entry from position {} on", start);
+  std::vector<Entry> entries;
+  for (const ByteView bytes : split_entries(slice->entries)) {
+    auto entry = read_entry(bytes);
+    if (!entry) return failure("the journal has a malformed entry from position {} on", start);
+    entries.push_back(std::move(*entry));
   }
   return entries;
 }
 
 Expected<> OperatorDesk::wait_for(const std::function<bool()>& is_done) {
-  if (!shell_.run_until([this] { return router_.poll(); }, is_done, patience_))
-    return failure("{}", router_.trouble());
-  return {};
+  if (shell_.run_until([this] { return router_.poll(); }, is_done, patience_)) return {};
+  has_timed_out_ = true;
+  return failure("{}", router_.trouble());
 }
 
 }  // namespace keelhold

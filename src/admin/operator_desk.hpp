@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/core/router.hpp"
+#include "admin/copy_watch.hpp"
 #include "client/core/tool_shell.hpp"
 
 namespace keelhold {
@@ -30,17 +30,24 @@ struct Refused {
 struct SerialTaken {};
 
 struct Executed {
-  OperationResult verdict;  // ok or invalid
+  OperatorResult result;  // its verdict is ok or invalid
   // When an earlier copy of the order got that verdict, if this one did not.
   std::optional<Time> earlier;
-  // A later order that has left the same gateway otherwise than this admission or revocation did.
-  std::optional<JournalEntry> undone_by;
+  // A later order that has left the same gateway otherwise than this admission or revocation did, or has
+  // suspended the member that this resumed.
+  std::optional<Entry> undone_by;
 };
 
 }  // namespace order_outcome
 
 using OrderOutcome = std::variant<order_outcome::Unknown, order_outcome::NotDue, order_outcome::SerialTaken,
                                   order_outcome::Executed, order_outcome::Refused>;
+
+// Every member's totals for one settlement window, in the order in which they joined.
+struct WindowStatement {
+  WindowState state = WindowState::open;
+  std::vector<MemberTotals> members;
+};
 
 // Sees operators' orders through. After a failure, or an unknown outcome, it is of no further use.
 class OperatorDesk {
@@ -54,18 +61,36 @@ class OperatorDesk {
   // Every replacement that a lease has shown, even if no one list has them all.
   WardenList wardens();
 
-  // The entries of all orders below `serial`, which must be spent. It reads the journal back to the first.
-  Expected<std::vector<JournalEntry>> orders_before(u64 serial);
+  // Ordered reads. Each gives nothing if the ledger has no such thing.
+  Expected<std::optional<MemberReading>> member(MemberId member);
+  Expected<std::optional<GatewayReport>> gateway(GatewayId gateway);
+  Expected<std::optional<GatewayReport>> find_key(const FindKey& query);
+  // An open window takes one read for each WindowReport::max_totals members, and may change between them.
+  Expected<std::optional<WindowStatement>> window(WindowNumber window);
+  // The journal's size at the last of those reads.
+  Position read_at() const { return read_at_; }
+  bool has_timed_out() const { return has_timed_out_; }
+
+  // It is safe to repeat these two at any time.
+  Expected<OperatorResult> stop(StopRequest request);
+  Expected<OperatorResult> close_window(WindowNumber window);
 
   // It is safe to repeat this at any time: a serial is executed once. If that has not happened yet, `check`
-  // is shown the earlier orders, and may refuse this one.
-  using Check = std::function<Expected<>(std::span<const JournalEntry>)>;
-  OrderOutcome execute(const OperatorRequest& request, const Check& check = {});
+  // may read the ledger through this desk, and refuse the order.
+  using Check = std::function<Expected<>()>;
+  OrderOutcome execute(const NumberedRequest& request, const Check& check = {});
 
  private:
-  Expected<Answer> submit(OperatorRequest request);
-  Expected<OrderOutcome> look_up(const OperatorOrder& order, const BlockHeader& header);
-  Expected<std::vector<JournalEntry>> read_slice(Position start, const BlockHeader& header);
+  Expected<Answer> submit(NumberedRequest request);
+  Expected<Answer> send(Request request);
+  Expected<OperatorResult> carry_out(Request request);
+  ClerkRequest sign_as_clerk(const ClerkAction& action);
+  Expected<Answer> send_as_clerk(const ClerkAction& action);
+  template <class Report>
+  Expected<std::optional<Report>> read(const ClerkAction& query);
+  Expected<std::vector<MemberTotals>> read_totals(const WindowReport& closed, const BlockHeader& header);
+  Expected<OrderOutcome> look_up(const NumberedCommand& command, const BlockHeader& header);
+  Expected<std::vector<Entry>> read_slice(Position start, const BlockHeader& header);
   Expected<> wait_for(const std::function<bool()>& is_done);
 
   const Cluster& cluster_;
@@ -75,6 +100,9 @@ class OperatorDesk {
   Trust trust_;
   std::unique_ptr<ToolShell::Links> links_;
   Router router_;
+  CopyWatch copies_;
+  Position read_at_ = 0;
+  bool has_timed_out_ = false;
 };
 
 }  // namespace keelhold

@@ -1,6 +1,6 @@
 #pragma once
 
-// Replays the whole journal of a running cluster, and holds the cluster's roots and balances to it.
+// Replays the journal of a running cluster, and holds the cluster's roots and balances to it.
 
 #include <functional>
 #include <istream>
@@ -27,8 +27,12 @@ class AuditSource {
     GatewayId gateway = 0;
     std::vector<AccountId> accounts;  // at most limits::operations_per_request
   };
-  // Ordered reads that leave the gateways' floors alone. One result for each account, in order.
-  virtual Expected<std::vector<OperationResult>> read_accounts(const std::vector<Reads>& orders) = 0;
+  struct Reading {
+    Position position = 0;
+    ReadResult result;
+  };
+  // Ordered reads. One reading for each account, in order.
+  virtual Expected<std::vector<Reading>> read_accounts(const std::vector<Reads>& orders) = 0;
 
   // The key that read_accounts() would use, if it has one.
   virtual std::optional<PublicKey> key_of(GatewayId gateway) = 0;
@@ -39,17 +43,34 @@ struct AuditReport {
   ReplayTotals totals;
   Amount money = 0;
   u64 accounts = 0;
-  u64 accounts_compared = 0;  // the rest belong to institutions for which the source has no key
+  u64 accounts_compared = 0;         // the rest belong to institutions for which the source has no key
+  Position resumed_at = 0;           // the entries below this were checked by earlier audits
+  Time resumed_after = Time::min();  // the time of the last of those
+  // Calls whose key had been used before, so long ago that only their gateway could know. See KeyUses.
+  u64 repeated_keys = 0;
+  Position first_repeated_key = no_position;
+  WindowNumber open_window = 1;
+  std::set<MemberId> members;
 };
 
-// Sees each entry once it has been checked.
-using EntryObserver = std::function<void(Position, const JournalEntry&)>;
+// Sees each entry once it has been checked, as Replay::apply() returns it and as it is stored.
+using EntryObserver = std::function<void(Position, const Entry&, ByteView)>;
+
+struct AuditOptions {
+  // See Replay. An audit that resumes keeps that of the first.
+  u64 key_span = Replay::default_key_span;
+  // The journal's first entries, back to back, so that only the rest is fetched. It is not trusted: it is
+  // replayed and hashed like the rest, before the cluster is asked anything.
+  std::istream* copy = nullptr;
+  // Empty, or what an earlier audit left here, which is trusted and then takes the place of `copy`. An audit
+  // that passes replaces it.
+  Bytes* progress = nullptr;
+  // Sees the state from which the audit resumes, before any entry, and may refuse it.
+  std::function<Expected<>(const replay::State&)> on_resume;
+};
 
 // Fails at the first thing that is wrong. Its memory follows the number of accounts, not of entries.
-//
-// `copy` has the journal's first entries, back to back, so that only the rest is fetched. It is not trusted:
-// it is replayed and hashed like the rest, before the cluster is asked anything.
 Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const EntryObserver& observer,
-                            std::istream* copy = nullptr);
+                            const AuditOptions& options = {});
 
 }  // namespace keelhold

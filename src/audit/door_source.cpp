@@ -1,6 +1,27 @@
 #include "audit/door_source.hpp"
 
+#include "protocol/entry_view.hpp"
+
 namespace keelhold {
+namespace {
+
+GatewayRequest signed_reads(const Cluster& cluster, GatewayId gateway, const SigningKey& key,
+                            Runtime& runtime, std::vector<LedgerRead> reads) {
+  GatewayCommand command{.gateway = gateway, .key = key.public_key(), .nonce = draw_nonce(runtime)};
+  command.set_body({.reads = std::move(reads)});
+  const Signature signature = cluster.sign(key, digest_of(command));
+  return {std::move(command), signature};
+}
+
+// With both sides sealed, so that the receipt can be handed to anybody.
+std::optional<ProvenEntry> sealed_entry(Position position, const JournalRun& run) {
+  if (entry_length(run.entries) != run.entries.size()) return std::nullopt;
+  if (const auto view = view_of(run.entries, std::nullopt)) return ProvenEntry{position, *view, run.path};
+  if (const auto old = decode<JournalEntry>(run.entries)) return ProvenEntry{position, *old, run.path};
+  return std::nullopt;
+}
+
+}  // namespace
 
 DoorSource::Caller::Caller(DoorSource& source, const SigningKey& own_key,
                            std::function<Request()> make_canary)
@@ -46,9 +67,9 @@ Expected<Receipt> DoorSource::receipt(Position position) {
     const auto* run = std::get_if<JournalRun>(&reply);
     if (run == nullptr) return Query::Finding::lie;
     if (run->entries.empty()) return Query::Finding::not_here;
-    const auto entry = decode<JournalEntry>(run->entries);
-    if (!entry || !is_included({position, *entry, run->path}, header)) return Query::Finding::lie;
-    found = ProvenEntry{position, *entry, run->path};
+    auto entry = sealed_entry(position, *run);
+    if (!entry || !is_included(*entry, header)) return Query::Finding::lie;
+    found = std::move(entry);
     return Query::Finding::answered;
   };
   const ReadJournal question{.start = position, .count = 1, .journal_size = header.journal_size};
@@ -77,8 +98,8 @@ Expected<> DoorSource::read_journal(Position start, const BlockHeader& header, c
   return {};
 }
 
-Expected<std::vector<OperationResult>> DoorSource::read_accounts(const std::vector<Reads>& orders) {
-  std::vector<OperationResult> results;
+Expected<std::vector<AuditSource::Reading>> DoorSource::read_accounts(const std::vector<Reads>& orders) {
+  std::vector<Reading> results;
   for (std::span<const Reads> rest = orders; !rest.empty();) {
     if (readers_.size() >= most_readers) readers_.clear();
     const std::size_t count = std::min(rest.size(), orders_at_once);
@@ -96,17 +117,14 @@ std::optional<PublicKey> DoorSource::key_of(GatewayId gateway) {
   return SigningKey(gateway_seeds_[gateway]).public_key();
 }
 
-Expected<> DoorSource::read_together(std::span<const Reads> orders, std::vector<OperationResult>& results) {
+Expected<> DoorSource::read_together(std::span<const Reads> orders, std::vector<Reading>& results) {
   std::vector<std::optional<Result>> answers(orders.size());
   for (std::size_t index = 0; index < orders.size(); ++index) {
-    Caller& caller = reader(orders[index].gateway);
-    GatewayOrder order{.gateway = orders[index].gateway,
-                       .key = caller.key.public_key(),
-                       .nonce = draw_nonce(shell_.runtime())};
-    for (const AccountId account : orders[index].accounts)
-      order.operations.emplace_back(ReadAccount{account});
-    const Signature signature = cluster_.sign(caller.key, digest_of(order));
-    caller.router.submit(GatewayRequest{std::move(order), signature},
+    const auto& [gateway, accounts] = orders[index];
+    Caller& caller = reader(gateway);
+    std::vector<LedgerRead> reads;
+    for (const AccountId account : accounts) reads.emplace_back(ReadBalance{account});
+    caller.router.submit(signed_reads(cluster_, gateway, caller.key, shell_.runtime(), std::move(reads)),
                          [&, index](const Answer& answer) { answers[index] = answer.result; });
   }
   for (std::size_t index = 0; index < orders.size(); ++index) {
@@ -114,11 +132,11 @@ Expected<> DoorSource::read_together(std::span<const Reads> orders, std::vector<
     if (!run_until([&] { return answers[index].has_value(); })) {
       return failure("could not read balances as gateway {}: {}", gateway, reader(gateway).router.trouble());
     }
-    const std::vector<OperationResult>& reads = answers[index]->operations;
-    if (reads.front().outcome == Outcome::not_admitted) {
+    const auto* answer = answers[index]->for_gateway();
+    if (answer == nullptr || answer->disposition != Disposition::executed) {
       return failure("could not read balances as gateway {}: its key is not admitted", gateway);
     }
-    results.insert(results.end(), reads.begin(), reads.end());
+    for (const ReadResult& read : answer->reads) results.push_back({answer->position, read});
   }
   return {};
 }
@@ -128,8 +146,7 @@ DoorSource::Caller& DoorSource::reader(GatewayId gateway) {
   const SigningKey key(gateway_seeds_.at(gateway));
   // Without canaries, a slow door could stretch each of an audit's many reads to seconds.
   const auto make_canary = [this, gateway, key]() -> Request {
-    const GatewayOrder order{gateway, key.public_key(), draw_nonce(shell_.runtime()), 0, {ReadNextId{}}};
-    return GatewayRequest{order, cluster_.sign(key, digest_of(order))};
+    return signed_reads(cluster_, gateway, key, shell_.runtime(), {ReadMember{}});
   };
   return readers_.try_emplace(gateway, *this, key, make_canary).first->second;
 }

@@ -16,7 +16,7 @@ class DoorSource final : public AuditSource {
 
   Expected<BlockHeader> newest_header() override;
   Expected<> read_journal(Position start, const BlockHeader& header, const TakeSlice& take) override;
-  Expected<std::vector<OperationResult>> read_accounts(const std::vector<Reads>& orders) override;
+  Expected<std::vector<Reading>> read_accounts(const std::vector<Reads>& orders) override;
   std::optional<PublicKey> key_of(GatewayId gateway) override;
 
   Expected<Receipt> receipt(Position position);
@@ -37,7 +37,7 @@ class DoorSource final : public AuditSource {
   };
 
   Expected<AttestedHeader> read_header();
-  Expected<> read_together(std::span<const Reads> orders, std::vector<OperationResult>& results);
+  Expected<> read_together(std::span<const Reads> orders, std::vector<Reading>& results);
   Caller& reader(GatewayId gateway);
   // False if patience ran out first.
   bool run_until(const std::function<bool()>& is_done);

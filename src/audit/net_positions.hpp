@@ -4,7 +4,8 @@
 
 #include <map>
 
-#include "protocol/journal_entry.hpp"
+#include "protocol/entry.hpp"
+#include "protocol/result.hpp"
 
 namespace keelhold {
 
@@ -29,15 +30,15 @@ class NetPositions {
     Sum paid = 0;  // to other institutions
     Sum received = 0;
     Sum within = 0;  // between its own accounts
-    Sum funded = 0;  // by the operators
+    Sum funded = 0;  // by the operators, less what they took out
 
     Sum net() const { return received - paid; }
   };
 
-  NetPositions(const Opening& opening, JournalRange range) : opening_(opening), range_(range) {}
+  explicit NetPositions(JournalRange range) : range_(range) {}
 
-  // Every entry of the journal, in order, once the replay has checked it.
-  void add(Position position, const JournalEntry& entry);
+  // Consecutive entries, as the replay returns them. The range starts no earlier than the first.
+  void add(Position position, const Entry& entry);
 
   // The range as positions, as far as the journal has come.
   Position first() const { return first_; }
@@ -46,12 +47,8 @@ class NetPositions {
   const std::map<InstitutionId, Flows>& flows() const { return flows_; }
 
  private:
-  InstitutionId owner(AccountId account) const;
-  void count(const JournalEntry& entry, std::map<InstitutionId, Flows>& flows) const;
-
-  Opening opening_;
   JournalRange range_;
-  std::map<AccountId, InstitutionId> opened_;  // by the first account of each order
+  bool has_begun_ = false;
   Position first_ = 0;
   Position end_ = 0;
   std::map<InstitutionId, Flows> flows_;

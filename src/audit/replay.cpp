@@ -1,215 +1,207 @@
 #include "audit/replay.hpp"
 
-#include "protocol/admitted_key.hpp"
-#include "protocol/limits.hpp"
+#include "audit/any_entry.hpp"
+#include "audit/rules.hpp"
 
 namespace keelhold {
 namespace {
 
-// Compares what an entry says with what it should.
-Expected<> expect(const JournalEntry& entry, Outcome outcome, Position previous_of_debit = no_position,
-                  Position previous_of_credit = no_position) {
-  if (entry.outcome != outcome) {
-    return failure("its outcome is {} and should be {}", to_string(entry.outcome), to_string(outcome));
+Expected<> compare(const Entry& given, const Entry& right) {
+  if (given == right) return {};
+  if (given.verdict != right.verdict)
+    return failure("its outcome is {} and should be {}", to_string(given.verdict), to_string(right.verdict));
+  if (given.first.id != right.first.id) {
+    return failure("its {} is {} and should be {}", serial_of(right) != 0 ? "serial" : "id", given.first.id,
+                   right.first.id);
   }
-  if (entry.previous_of_debit != previous_of_debit || entry.previous_of_credit != previous_of_credit) {
+  if (given.first.previous != right.first.previous || given.second.previous != right.second.previous)
     return failure("a back-pointer is wrong");
-  }
-  return {};
-}
-
-// Everything below `end` is now decided.
-void decide_up_to(Replay::Gateway& gateway, TransferId end) {
-  std::set<TransferId>& above = gateway.decided_above;
-  for (; !above.empty() && *above.begin() == end; ++end) above.erase(above.begin());
-  gateway.lowest_undecided = end;
-}
-
-Expected<> decide(Replay::Gateway& gateway, TransferId id) {
-  if (id < gateway.lowest_undecided || gateway.decided_above.contains(id)) {
-    return failure("id {} was decided before", id);
-  }
-  // The journal does not show the floor, but the floor is never above an undecided id.
-  if (id - gateway.lowest_undecided >= limits::id_window || id == ~TransferId{0}) {
-    return failure("id {} is beyond its gateway's window", id);
-  }
-  if (id == gateway.lowest_undecided) {
-    decide_up_to(gateway, id + 1);
-  } else {
-    gateway.decided_above.insert(id);
-  }
-  return {};
-}
-
-Expected<> follow_set_time(const JournalEntry& entry) {
-  const Time not_before{Duration(entry.amount)};
-  if (!is_date(not_before)) return expect(entry, Outcome::invalid);
-  if (entry.time < not_before) return failure("its time is earlier than the operators allowed");
-  return expect(entry, Outcome::ok);
+  if (given.first.sequence != right.first.sequence || given.second != right.second)
+    return failure("a sequence number is wrong");
+  if (given.first != right.first) return failure("it does not fit its call");
+  if (given.tail != right.tail) return failure("its tail is not that of this {}", to_string(right.type()));
+  return failure("its members, accounts, amount or reference are not those of this {}",
+                 to_string(right.type()));
 }
 
 }  // namespace
 
-Replay::Replay(const Opening& opening)
-    : accounts_(opening.accounts),
-      gateways_(opening.gateways),
-      opening_money_(opening.accounts * opening.balance) {
-  for (AccountId number = 0; number < accounts_.size(); ++number) {
-    accounts_[number].balance = opening.balance;
-    accounts_[number].institution = static_cast<InstitutionId>(number % opening.institutions);
+Replay::Replay(const Opening& opening, u64 ring, u64 key_span) {
+  state_.opening_institutions = opening.institutions;
+  state_.money = opening.accounts * opening.balance;
+  state_.keys = {.ring = ring, .span = std::max(ring, key_span)};
+  state_.accounts.reserve(opening.accounts);
+  for (AccountId number = 0; number < opening.accounts; ++number) {
+    state_.accounts.push_back(
+        {.balance = opening.balance, .member = static_cast<MemberId>(number % opening.institutions)});
   }
-  for (GatewayId number = 0; number < gateways_.size(); ++number) {
-    gateways_[number].institution = number % opening.institutions;
+  for (GatewayId number = 0; number < opening.gateways; ++number)
+    state_.gateways.push_back({.member = number % opening.institutions});
+}
+
+void Replay::save(Bytes& out) const {
+  append_encoded(out, state_.holds.all());
+  append_encoded(out, state_.returns.all());
+  append_encoded<replay::PlainState>(out, state_);
+}
+
+std::optional<Replay> Replay::restore(codec::Reader& reader) {
+  Replay restored;
+  replay::State& state = restored.state_;
+  std::vector<replay::Hold> holds;
+  std::vector<replay::Returned> returns;
+  if (!reader.read(holds) || !reader.read(returns) || !reader.read<replay::PlainState>(state))
+    return std::nullopt;
+  for (const replay::Hold& hold : holds) state.holds.insert(hold);
+  for (const replay::Returned& row : returns) state.returns.insert(row);
+  for (std::size_t place = 0; place < state.members.size(); ++place)
+    state.member_places[state.members[place].id] = place;
+  return restored;
+}
+
+Expected<Entry> Replay::apply(ByteView entry) {
+  const bool is_format1 = entry.size() == JournalEntry::encoded_bytes;
+  auto followed = is_format1 ? follow_format1(entry) : follow_format2(entry);
+  if (!followed)
+    return failure("the journal entry at position {} is wrong: {}", position(), followed.error().message);
+  if (const FirstSide& side = followed->first; !is_format1 && side.is_of_call() && side.index == 0)
+    KEELHOLD_TRY(state_.keys.add(side.book, side.key, position()));
+  state_.time = followed->time;
+  ++state_.position;
+  return followed;
+}
+
+void Replay::prefetch(ByteView entry) const {
+  // Of the debit account, which the credit account follows.
+  const std::size_t offset = entry.size() == JournalEntry::encoded_bytes ? 14 : 22;
+  std::array<AccountId, 2> accounts{};
+  std::memcpy(accounts.data(), &entry[offset], sizeof accounts);
+  for (const AccountId account : accounts) {
+    if (account < state_.accounts.size()) __builtin_prefetch(&state_.accounts[account]);
   }
 }
 
-Expected<> Replay::apply(const JournalEntry& entry) {
-  if (const auto followed = follow(entry); !followed) {
-    return failure("the journal entry at position {} is wrong: {}", position_, followed.error().message);
-  }
-  time_ = entry.time;
-  ++position_;
+Expected<> Replay::check_read(AccountId account, Position position, const ReadResult& read) const {
+  const replay::Account& replayed = state_.accounts[account];
+  const BalanceReading right{replayed.balance, replayed.reserved, replayed.state, replayed.newest_entry};
+  const auto* given = std::get_if<BalanceReading>(&read);
+  if (given != nullptr && *given == right && position == state_.position) return {};
+  const auto words_for = [](const BalanceReading& reading) {
+    return fmt::format("balance {}, reserved {}, {}, newest entry {}", reading.balance, reading.reserved,
+                       to_string(reading.state), reading.newest_entry);
+  };
+  return failure("the cluster read account {} at position {} as {}; the journal gives {} at position {}",
+                 account, position, given != nullptr ? words_for(*given) : "declined", words_for(right),
+                 state_.position);
+}
+
+Expected<> Replay::check_end() {
+  if (state_.call || state_.window_entries > 0)
+    return failure("the journal ends within a call, or within the closing of a window");
+  if (const auto ended = end_expiries(state_.time); !ended)
+    return failure("at the end of the journal, {}", ended.error().message);
+  KEELHOLD_TRY(state_.keys.compare());
+  Sum sum;
+  for (const replay::Account& account : state_.accounts) sum += account.balance;
+  if (sum.value() != state_.money)
+    return failure("the balances add up to {}, and should to {}", sum.value(), state_.money);
   return {};
 }
 
-void Replay::prefetch(const JournalEntry& entry) const {
-  if (entry.debit < accounts_.size()) __builtin_prefetch(&accounts_[entry.debit]);
-  if (entry.credit < accounts_.size()) __builtin_prefetch(&accounts_[entry.credit]);
+Expected<Entry> Replay::follow_format1(ByteView bytes) {
+  const auto old = decode<JournalEntry>(bytes);
+  if (!old) return failure("it is malformed");
+  if (state_.version >= first_ledger_version) return failure("it is in format 1, which has ended");
+  KEELHOLD_TRY(replay::follow_format1(state_, *old));
+  Entry entry = restate(*old);
+  if (!entry.moves_money()) return entry;
+  entry.first_member = state_.accounts[entry.first_is_payee ? entry.credit : entry.debit].member;
+  if (!entry.first_is_payee) entry.second_member = state_.accounts[entry.credit].member;
+  return entry;
 }
 
-Expected<> Replay::check_read(AccountId account, const OperationResult& read) const {
-  const Account& replayed = accounts_[account];
-  const OperationResult right{
-      .position = position_, .value = replayed.balance, .newest_entry = replayed.newest_entry};
-  if (read == right) return {};
-  return failure(
-      "the cluster read account {} at position {} as {}, balance {}, newest entry {}; the journal gives "
-      "balance {}, newest entry {} at position {}",
-      account, read.position, to_string(read.outcome), read.value, read.newest_entry, right.value,
-      right.newest_entry, position_);
-}
-
-Expected<Amount> Replay::count_money() const {
-  const Amount created = opening_money_ + totals_.funded;
-  Amount sum = 0;
-  for (const Account& account : accounts_) {
-    if (account.balance > created - sum) return failure("the balances add up to more than {}", created);
-    sum += account.balance;
+Expected<Entry> Replay::follow_format2(ByteView bytes) {
+  auto given = decode_entry(bytes);
+  KEELHOLD_TRY(given);
+  if (state_.version < first_ledger_version) KEELHOLD_TRY(begin_format2());
+  KEELHOLD_TRY(check_order(*given));
+  Entry right{.time = given->time, .seed = given->seed, .tail = given->tail};
+  if (given->first.is_of_call()) {
+    KEELHOLD_TRY(replay::follow_call(state_, *given, right));
+  } else if (given->type() == EntryType::expiry) {
+    KEELHOLD_TRY(replay::follow_expiry(state_, right));
+  } else {
+    KEELHOLD_TRY(replay::follow_command(state_, *given, right));
   }
-  if (sum != created) return failure("the balances add up to {}, and should to {}", sum, created);
-  return sum;
+  complete_sides(right);
+  KEELHOLD_TRY(compare(*given, right));
+  state_.seed = right.seed;
+  return given;
 }
 
-Expected<> Replay::follow(const JournalEntry& entry) {
-  if (entry.time < time_ && !entry.begins_era()) return failure("its time is earlier than the last entry's");
-  if (is_operators_order(entry.kind) && entry.id != ++totals_.operator_orders) {
-    return failure("its serial is {} and should be {}", entry.id, totals_.operator_orders);
+Expected<> Replay::begin_format2() {
+  state_.version = first_ledger_version;
+  const auto founders = std::min<MemberId>(state_.opening_institutions, limits::members);
+  std::set<MemberId> others;
+  for (const replay::Account& account : state_.accounts) {
+    if (account.member >= founders) others.insert(account.member);
   }
-  switch (entry.kind) {
-    case EntryKind::transfer:
-      return follow_transfer(entry);
-    case EntryKind::void_ids:
-      return follow_void(entry);
-    case EntryKind::funding:
-      return follow_funding(entry);
-    case EntryKind::opening:
-      return follow_opening(entry);
-    case EntryKind::admission:
-      return follow_admission(entry);
-    case EntryKind::revocation:
-      return follow_revocation(entry);
-    case EntryKind::set_time:
-      return follow_set_time(entry);
+  for (replay::Gateway& gateway : state_.gateways) {
+    if (!gateway.decided_above.empty())
+      return failure("format 1 has ended, and left id {} undecided", gateway.lowest_undecided);
+    gateway.is_book_closed = !gateway.admitted;
+    if (gateway.member >= founders) others.insert(gateway.member);
   }
-  return failure("its kind is unknown");
+  for (MemberId member = 0; member < founders; ++member) state_.add_member(member);
+  for (const MemberId member : others) state_.add_member(member);
+  return {};
 }
 
-Expected<> Replay::follow_transfer(const JournalEntry& entry) {
-  if (!is_admitted(entry.gateway)) return failure("gateway {} is not admitted", entry.gateway);
-  KEELHOLD_TRY(decide(gateways_[entry.gateway], entry.id));
-  if (const Outcome verdict = right_verdict(entry); verdict != Outcome::ok) {
-    ++totals_.declined;
-    return expect(entry, verdict);
+// A block's entries are those that share its seed. A recovery's keep the seed of the last block.
+Expected<> Replay::check_order(const Entry& entry) {
+  const EntryType type = entry.type();
+  const bool sets_time = type == EntryType::set_time && entry.verdict == Verdict::ok;
+  const bool begins_block = entry.seed != state_.seed;
+  if (!is_date(entry.time)) return failure("its time is no date");
+  if (entry.time < state_.time && !sets_time) return failure("its time is earlier than the last entry's");
+  if (state_.call && (begins_block || !entry.first.is_of_call()))
+    return failure("the call before it is cut short");
+  if (state_.window_entries > 0 &&
+      (begins_block || (type != EntryType::window && type != EntryType::window_closed)))
+    return failure("the closing of a window before it is cut short");
+  if (type == EntryType::void_ids) return end_expiries(state_.time);
+  if (begins_block) {
+    KEELHOLD_TRY(end_expiries(state_.time));
+    state_.expiries = 0;
+  } else if (entry.time != state_.time && !sets_time) {
+    return failure("its time is not its block's");
   }
-  ++totals_.settled;
-  Account& payer = accounts_[entry.debit];
-  Account& payee = accounts_[entry.credit];
-  payer.balance -= entry.amount;
-  payee.balance += entry.amount;
-  return expect(entry, Outcome::ok, std::exchange(payer.newest_entry, position_),
-                std::exchange(payee.newest_entry, position_));
+  // An entry that sets the time hides the time at which its block began.
+  if (type != EntryType::expiry) return end_expiries(sets_time ? state_.time : entry.time);
+  if (!state_.expiries || ++*state_.expiries > limits::expiries_per_block)
+    return failure("it is not among the expiries with which its block begins");
+  return {};
 }
 
-Expected<> Replay::follow_void(const JournalEntry& entry) {
-  // An upgrade voids the ids that a gateway has skipped, even if it is revoked.
-  const bool has_skipped =
-      entry.gateway < gateways_.size() && !gateways_[entry.gateway].decided_above.empty();
-  if (!is_admitted(entry.gateway) && !has_skipped)
-    return failure("gateway {} is not admitted", entry.gateway);
-  Gateway& gateway = gateways_[entry.gateway];
-  if (entry.id != gateway.lowest_undecided) {
-    return failure("it voids from id {}, but the lowest undecided is {}", entry.id, gateway.lowest_undecided);
-  }
-  const TransferId limit = gateway.decided_above.empty() ? ~TransferId{0} : *gateway.decided_above.begin();
-  if (entry.amount == 0 || entry.amount > limit - entry.id) {
-    return failure("it voids {} ids, where 1 to {} are undecided", entry.amount, limit - entry.id);
-  }
-  if (entry.id + entry.amount > TransferId{1} << 63 && entry.amount > u64{1} << 22)
-    return failure("it voids {} ids at once, in the upper half of all ids", entry.amount);
-  decide_up_to(gateway, entry.id + entry.amount);
-  ++totals_.void_runs;
-  return expect(entry, Outcome::ok);
+Expected<> Replay::end_expiries(Time time) {
+  const std::optional<u64> written = std::exchange(state_.expiries, std::nullopt);
+  if (!written || *written == limits::expiries_per_block) return {};
+  const auto hold = state_.holds.first_from({0, Time::min()});
+  if (hold && state_.is_due(*hold, time))
+    return failure("the hold at position {} should have expired by then", hold->position);
+  return {};
 }
 
-Expected<> Replay::follow_funding(const JournalEntry& entry) {
-  const Amount room = limits::money - opening_money_ - totals_.funded;
-  if (entry.credit >= accounts_.size() || entry.amount == 0 || entry.amount > room) {
-    return expect(entry, Outcome::invalid);
-  }
-  Account& account = accounts_[entry.credit];
-  account.balance += entry.amount;
-  totals_.funded += entry.amount;
-  return expect(entry, Outcome::ok, no_position, std::exchange(account.newest_entry, position_));
-}
-
-Expected<> Replay::follow_opening(const JournalEntry& entry) {
-  if (entry.credit != accounts_.size()) return failure("the next account is {}", accounts_.size());
-  if (entry.amount == 0 || entry.amount > limits::accounts_per_order ||
-      entry.amount > limits::accounts - accounts_.size()) {
-    return expect(entry, Outcome::invalid);
-  }
-  accounts_.insert(accounts_.end(), entry.amount, {.institution = static_cast<InstitutionId>(entry.debit)});
-  return expect(entry, Outcome::ok);
-}
-
-Expected<> Replay::follow_admission(const JournalEntry& entry) {
-  if (entry.gateway == gateways_.size() && gateways_.size() < limits::gateways) {
-    gateways_.push_back({.institution = static_cast<InstitutionId>(entry.debit)});
-  }
-  if (entry.gateway >= gateways_.size() || gateways_[entry.gateway].institution != entry.debit) {
-    return expect(entry, Outcome::invalid);
-  }
-  gateways_[entry.gateway].admitted = true;
-  gateways_[entry.gateway].key = admitted_key(entry);
-  return expect(entry, Outcome::ok);
-}
-
-Expected<> Replay::follow_revocation(const JournalEntry& entry) {
-  if (entry.gateway >= gateways_.size()) return expect(entry, Outcome::invalid);
-  gateways_[entry.gateway].admitted = false;
-  return expect(entry, Outcome::ok);
-}
-
-bool Replay::is_admitted(GatewayId gateway) const {
-  return gateway < gateways_.size() && gateways_[gateway].admitted;
-}
-
-Outcome Replay::right_verdict(const JournalEntry& transfer) const {
-  if (std::max(transfer.debit, transfer.credit) >= accounts_.size()) return Outcome::invalid;
-  if (transfer.amount == 0 || transfer.debit == transfer.credit) return Outcome::invalid;
-  const Account& payer = accounts_[transfer.debit];
-  if (payer.institution != gateways_[transfer.gateway].institution) return Outcome::forbidden;
-  return transfer.amount <= payer.balance ? Outcome::ok : Outcome::insufficient_funds;
+void Replay::complete_sides(Entry& right) {
+  if (right.first_member) right.first.sequence = ++state_.member(*right.first_member).sequence;
+  if (right.second_member && right.second_member != right.first_member)
+    right.second.sequence = ++state_.member(*right.second_member).sequence;
+  if (!right.moves_money()) return;
+  const auto link = [&](bool is_credit) {
+    return std::exchange(state_.accounts[is_credit ? right.credit : right.debit].newest_entry, position());
+  };
+  right.first.previous = link(right.first_is_payee);
+  if (right.second_member) right.second.previous = link(!right.first_is_payee);
 }
 
 }  // namespace keelhold

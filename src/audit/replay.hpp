@@ -1,72 +1,51 @@
 #pragma once
 
-// The ledger's rules once more, sharing no code with src/ledger, so that a mistake there shows here.
-
-#include <set>
-
-#include "protocol/journal_entry.hpp"
+#include "audit/replay_state.hpp"
+#include "protocol/command_result.hpp"
+#include "protocol/genesis.hpp"
 
 namespace keelhold {
 
-struct ReplayTotals {
-  u64 settled = 0;
-  u64 declined = 0;
-  u64 void_runs = 0;
-  u64 operator_orders = 0;
-  Amount funded = 0;
-};
-
-// Works out what each journal entry should have said, from the genesis file and the entries before it.
+// Works out what each journal entry should have said, from the genesis file and the entries before it. The
+// rules of each kind are in rules.hpp; those of their order are here. Movable.
 class Replay {
  public:
-  struct Account {
-    Amount balance = 0;
-    Position newest_entry = no_position;
-    InstitutionId institution = 0;
-  };
+  // Each takes 80 bytes at times. This is a minute of a busy ledger, and years of a quiet one.
+  static constexpr u64 default_key_span = u64{1} << 21;
 
-  struct Gateway {
-    InstitutionId institution = 0;
-    bool admitted = true;
-    std::optional<PublicKey> key;  // once operators have changed the key
-    TransferId lowest_undecided = 1;
-    std::set<TransferId> decided_above;  // fewer than limits::id_window
-  };
+  // See KeyUses for the last two.
+  explicit Replay(const Opening& opening, u64 ring = limits::remembered_calls,
+                  u64 key_span = default_key_span);
 
-  explicit Replay(const Opening& opening);
+  void save(Bytes& out) const;
+  // Takes what save() wrote, and trusts it.
+  static std::optional<Replay> restore(codec::Reader& reader);
 
-  // The next entry. After a failure the replay is of no further use.
-  Expected<> apply(const JournalEntry& entry);
-  void prefetch(const JournalEntry& entry) const;
+  // The next entry, of either format. A format 1 entry comes back restated, with the members of any accounts
+  // whose money it moved. After a failure the replay is of no further use.
+  Expected<Entry> apply(ByteView entry);
+  void prefetch(ByteView entry) const;
 
-  // Whether an ordered read of `account`, by its own institution and at position(), could have said this.
-  Expected<> check_read(AccountId account, const OperationResult& read) const;
-  // Adds up every balance, which must give the opening money and the funding, and returns the sum.
-  Expected<Amount> count_money() const;
+  // Whether an ordered read of `account`, by its own member and at `position`, could have said this now.
+  Expected<> check_read(AccountId account, Position position, const ReadResult& read) const;
+  // The checks that wait for the end: nothing is left half done, no key is used twice, and the balances add
+  // up to the money that was created.
+  Expected<> check_end();
 
-  Position position() const { return position_; }
-  const ReplayTotals& totals() const { return totals_; }
-  const std::vector<Account>& accounts() const { return accounts_; }
-  const std::vector<Gateway>& gateways() const { return gateways_; }
+  Position position() const { return state_.position; }
+  const replay::State& state() const { return state_; }
 
  private:
-  Expected<> follow(const JournalEntry& entry);
-  Expected<> follow_transfer(const JournalEntry& entry);
-  Expected<> follow_void(const JournalEntry& entry);
-  Expected<> follow_funding(const JournalEntry& entry);
-  Expected<> follow_opening(const JournalEntry& entry);
-  Expected<> follow_admission(const JournalEntry& entry);
-  Expected<> follow_revocation(const JournalEntry& entry);
+  Replay() = default;
 
-  bool is_admitted(GatewayId gateway) const;
-  Outcome right_verdict(const JournalEntry& transfer) const;
+  Expected<Entry> follow_format1(ByteView bytes);
+  Expected<Entry> follow_format2(ByteView bytes);
+  Expected<> begin_format2();
+  Expected<> check_order(const Entry& entry);
+  Expected<> end_expiries(Time time);
+  void complete_sides(Entry& right);
 
-  std::vector<Account> accounts_;
-  std::vector<Gateway> gateways_;
-  Amount opening_money_;
-  Position position_ = 0;
-  Time time_ = Time::min();
-  ReplayTotals totals_;
+  replay::State state_;
 };
 
 }  // namespace keelhold

@@ -1,26 +1,34 @@
 #include "audit/slices.hpp"
 
+#include "audit/any_entry.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
-namespace {
-
-constexpr std::size_t entry_bytes = JournalEntry::encoded_bytes;
-
-}  // namespace
 
 u64 slice_entries(const Cluster& cluster) {
   return std::min(cluster.segment_entries(), limits::entries_per_slice);
 }
 
-Digest root_of_run(ByteView entries) {
-  static constexpr std::array<u8, 1> separator{0};
+Digest root_of_run(std::span<const ByteView> entries) {
   MerkleTree tree;
-  tree.reserve(entries.size() / entry_bytes);
-  for (std::size_t offset = 0; offset + entry_bytes <= entries.size(); offset += entry_bytes) {
-    tree.append(sha256({bytes_of(JournalEntry::domain), separator, entries.subspan(offset, entry_bytes)}));
-  }
+  tree.reserve(entries.size());
+  for (const ByteView entry : entries) tree.append(entry_leaf(entry));
   return tree.root();
+}
+
+void SliceRoots::append(const Digest& root) {
+  Digest joined = root;
+  for (u64 below = count++; below % 2 == 1; below /= 2) {
+    joined = merkle_parent(subtrees.back(), joined);
+    subtrees.pop_back();
+  }
+  subtrees.push_back(joined);
+}
+
+Digest SliceRoots::root(std::optional<Digest> last) const {
+  for (auto left = subtrees.rbegin(); left != subtrees.rend(); ++left)
+    last = last ? merkle_parent(*left, *last) : *left;
+  return last.value_or(Digest{});
 }
 
 Query slice_query(const Cluster& cluster, const BlockHeader& header, Position start,
@@ -34,10 +42,10 @@ Query slice_query(const Cluster& cluster, const BlockHeader& header, Position st
     if (run != nullptr && run->entries.empty()) return Query::Finding::not_here;
     // The path is the first entry's, so it starts with this many siblings inside the slice.
     const auto inside = static_cast<std::ptrdiff_t>(std::bit_width(count - 1));
-    if (run == nullptr || run->entries.size() != count * entry_bytes || std::ssize(run->path) < inside) {
-      return Query::Finding::lie;
-    }
-    const Digest root = root_of_run(run->entries);
+    if (run == nullptr || std::ssize(run->path) < inside) return Query::Finding::lie;
+    const std::vector<ByteView> entries = split_entries(run->entries);
+    if (entries.size() != count || &entries.back().back() != &run->entries.back()) return Query::Finding::lie;
+    const Digest root = root_of_run(entries);
     const MerklePath above(run->path.begin() + inside, run->path.end());
     if (merkle_root_from(root, start / width, slices, above) != journal_root) return Query::Finding::lie;
     done({run->entries, root});

@@ -28,6 +28,13 @@ static_assert(std::endian::native == std::endian::little);
 
 namespace codec {
 
+// Of a link, and of the ledger: see versioned.hpp.
+using Version = u16;
+inline constexpr Version first_version = 2;
+
+template <class T>
+concept LaterField = requires { T::field_since_version; };
+
 template <class T, template <class...> class Template>
 inline constexpr bool is_a = false;
 template <template <class...> class Template, class... Args>
@@ -48,7 +55,7 @@ concept ByteString = std::is_same_v<T, Bytes> || std::is_same_v<T, std::string>;
 template <class T>
 concept KeptEncoded = requires(const T& value) { value.encoding(); };
 
-// `put(pointer, size)` receives the encoding piece by piece.
+// `put(pointer, size)` receives the encoding piece by piece. For a link, `put.version` is the link's.
 template <class T, class Put>
 void write(const T& value, Put& put) {
   if constexpr (Raw<T>) {
@@ -69,8 +76,12 @@ void write(const T& value, Put& put) {
   } else if constexpr (is_a<T, std::variant>) {
     write(static_cast<u8>(value.index()), put);
     std::visit([&](const auto& alternative) { write(alternative, put); }, value);
+  } else if constexpr (LaterField<T>) {
+    if constexpr (requires { put.version; }) {
+      if (put.version >= T::field_since_version) write(value.value, put);
+    }
   } else if constexpr (KeptEncoded<T>) {
-    put(value.encoding().data(), value.encoding().size());
+    if (const auto bytes = value.encoding(); !bytes.empty()) put(bytes.data(), bytes.size());
   } else if constexpr (!std::is_empty_v<T>) {
     boost::pfr::for_each_field(value, [&](const auto& field) { write(field, put); });
   }
@@ -80,7 +91,8 @@ void write(const T& value, Put& put) {
 class Reader {
  public:
   explicit Reader(ByteView input) : Reader(input, input.size() * memory_per_byte + 4 * kib) {}
-  Reader(ByteView input, std::size_t memory) : rest_(input), memory_left_(memory) {}
+  Reader(ByteView input, std::size_t memory, Version version = first_version)
+      : rest_(input), memory_left_(memory), version_(version) {}
 
   ByteView rest() const { return rest_; }
   bool at_end() const { return rest_.empty(); }
@@ -118,6 +130,8 @@ class Reader {
       u8 index = 0;
       return read(index) &&
              read_alternative(value, index, std::make_index_sequence<std::variant_size_v<T>>{});
+    } else if constexpr (LaterField<T>) {
+      return version_ < T::field_since_version || read(value.value);
     } else if constexpr (KeptEncoded<T>) {
       return value.decode_from(*this);
     } else if constexpr (std::is_empty_v<T>) {
@@ -162,48 +176,82 @@ class Reader {
 
   ByteView rest_;
   std::size_t memory_left_;
+  Version version_;
+};
+
+struct Counter {
+  Version version = first_version;
+  std::size_t total = 0;
+
+  void operator()(const void* /*data*/, std::size_t size) { total += size; }
+};
+
+struct Copier {
+  Version version = first_version;
+  u8* out = nullptr;
+
+  void operator()(const void* data, std::size_t size) {
+    std::memcpy(out, data, size);
+    out += size;
+  }
 };
 
 }  // namespace codec
 
 template <class T>
-[[gnu::flatten]] std::size_t encoded_size(const T& value) {
-  std::size_t total = 0;
-  auto count = [&](const void* /*data*/, std::size_t size) { total += size; };
+[[gnu::flatten]] std::size_t encoded_size(const T& value, codec::Version version = codec::first_version) {
+  codec::Counter count{version};
   codec::write(value, count);
-  return total;
+  return count.total;
 }
 
-// `out` must have room for encoded_size(value) bytes.
+// `out` must have room for encoded_size(value, version) bytes.
 template <class T>
-[[gnu::flatten]] void encode_at(u8* out, const T& value) {
-  auto put = [&](const void* data, std::size_t size) {
-    std::memcpy(out, data, size);
-    out += size;
-  };
+[[gnu::flatten]] void encode_at(u8* out, const T& value, codec::Version version = codec::first_version) {
+  codec::Copier put{version, out};
   codec::write(value, put);
 }
 
 template <class T>
-void append_encoded(Bytes& out, const T& value) {
+void append_encoded(Bytes& out, const T& value, codec::Version version = codec::first_version) {
   const std::size_t start = out.size();
-  out.resize(start + encoded_size(value));
-  encode_at(out.data() + start, value);
+  out.resize(start + encoded_size(value, version));
+  encode_at(out.data() + start, value, version);
 }
 
+// As a link of that version carries it.
 template <class T>
-Bytes encode(const T& value) {
+Bytes encode_for(const T& value, codec::Version version) {
   Bytes out;
-  append_encoded(out, value);
+  append_encoded(out, value, version);
   return out;
 }
 
 template <class T>
-Expected<T> decode(ByteView input) {
+Bytes encode(const T& value) {
+  return encode_for(value, codec::first_version);
+}
+
+// A field of a message that travels only on links of that version or later. Everywhere else it has no bytes,
+// so it is never signed or stored, and its reader gets the default.
+template <codec::Version version, class T>
+struct Since {
+  static constexpr codec::Version field_since_version = version;
+
   T value{};
-  codec::Reader reader(input);
+};
+
+template <class T>
+Expected<T> decode_for(ByteView input, codec::Version version) {
+  T value{};
+  codec::Reader reader(input, codec::Reader(input).memory_left(), version);
   if (!reader.read(value) || !reader.at_end()) return failure("malformed encoding");
   return value;
+}
+
+template <class T>
+Expected<T> decode(ByteView input) {
+  return decode_for<T>(input, codec::first_version);
 }
 
 }  // namespace keelhold

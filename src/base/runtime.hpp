@@ -11,7 +11,6 @@ namespace keelhold {
 
 enum class Queue : u8 {
   compute,     // in parallel; the caller is waiting, as for signatures
-  votes,       // like compute, for the few signatures that every block waits for: never behind a flood
   log,         // one job at a time, in order; the caller is waiting, as for the vote log
   execute,     // one job at a time; the caller is waiting, as for a block
   supply,      // in parallel; a replica that is behind is waiting

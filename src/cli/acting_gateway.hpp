@@ -3,31 +3,25 @@
 #include "client/client_loop.hpp"
 #include "client/core/gateway.hpp"
 #include "client/local_gateways.hpp"
-#include "client/sqlite_outbox.hpp"
 
 namespace keelhold::cli {
 
-// A gateway that sends no transfer. It needs no outbox, and any number of processes may act as it at once.
-struct ReadingGateway {
-  ReadingGateway(const Cluster& cluster, GatewayId id, const SigningKey& key)
-      : client(cluster, key), gateway(id, key, client.trust(), client.loop(), client.links(), outbox) {}
+// A gateway with its own loop. Any number of processes may act as it at once.
+struct ActingGateway {
+  ActingGateway(const Cluster& cluster, GatewayId id, const SigningKey& key)
+      : client(cluster, key), gateway(id, key, client.trust(), client.loop(), client.links()) {}
+
+  // Runs until the read that `begin` makes, with the OnRead that it is given, has been answered.
+  template <class Value>
+  ReadReply<Value> await(const std::function<void(OnRead<Value>)>& begin) {
+    std::optional<ReadReply<Value>> reply;
+    begin([&](ReadReply<Value> told) { reply = std::move(told); });
+    client.run_until(gateway, [&] { return reply.has_value(); });
+    return std::move(reply).value_or(tl::unexpected(ReadError::unavailable));
+  }
 
   ClientLoop client;
-  ForgetfulOutbox outbox;
   Gateway gateway;
-};
-
-// A gateway with its outbox, which no other process can send transfers as meanwhile.
-struct PayingGateway {
-  // Waits up to `patience` for another process to let go of it. `local` outlives it.
-  static Expected<std::unique_ptr<PayingGateway>> open(const LocalGateways& local, GatewayId id,
-                                                       Duration patience);
-
-  Descriptor claim;
-  SigningKey key;
-  ClientLoop client;
-  std::unique_ptr<SqliteOutbox> outbox;
-  std::optional<Gateway> gateway;
 };
 
 }  // namespace keelhold::cli

@@ -1,6 +1,9 @@
+#include "cli/admin_draft.hpp"
+#include "cli/admin_orders.hpp"
 #include "cli/admin_propose.hpp"
+#include "cli/admin_seat.hpp"
 #include "cli/admin_submit.hpp"
-#include "cli/options.hpp"
+#include "cli/admin_windows.hpp"
 #include "cluster/plain_words.hpp"
 
 namespace keelhold::cli {
@@ -37,7 +40,8 @@ void show_checked(const Motion& motion, const std::optional<Cluster>& known, Out
   if (digest_of(motion.genesis) == known->id()) {
     output.say("It is for the cluster in --dir.");
   } else if (motion.is_founding()) {
-    output.say("It carries on the ledger of the cluster in --dir, under the same operators.");
+    output.say("It carries on the ledger of the cluster in --dir, under {} operators.",
+               motion.genesis.operators == known->genesis().operators ? "the same" : "OTHER");
   }
 }
 
@@ -99,11 +103,8 @@ Action submit_command(CLI::App& command) {
   auto file = std::make_shared<fs::path>();
   command.add_option("file", *file, "A motion that enough operators have signed")->required();
   auto options = std::make_shared<AdminOptions>();
-  add_directory(command, options->directory);
-  add_new_member_flag(command, *options);
-  command.add_option("--key", options->key_files, "The clerk's key file, instead of the directory's")
-      ->allow_extra_args(false);
-  command.add_option("--timeout", options->timeout_s, "Seconds to wait for an answer")->capture_default_str();
+  add_clerk_options(command, *options);
+  add_ignored_seats(command, options->ignored_seats);
   return [file, options](Output& output) {
     return load_motion(*file).and_then(
         [&](const Motion& motion) { return submit(motion, *options, "submitting the same file", output); });
@@ -120,15 +121,27 @@ Action admin_command(CLI::App& command) {
     nested.callback([chosen, action = describe(nested)] { *chosen = action; });
   };
   add("make-key", "Make a key, and print its public half", make_key_command);
+  add("add-member", "Bring an institution in, with no accounts or gateways yet", add_member_command);
   add("open-accounts", "Open empty accounts under the next free numbers", open_accounts_command);
   add("fund", "Create money in an account", fund_command);
+  add("defund", "Take money out of an account, and out of the ledger", defund_command);
+  add("set-limits", "Change a member's net debit cap or its quotas", set_limits_command);
   add("admit-gateway", "Admit a gateway, or give one a new key", admit_gateway_command);
-  add("revoke-gateway", "Shut a gateway's key out", revoke_gateway_command);
+  add("revoke-gateway", "Shut a gateway's key out. A stop order, which can be signed in advance",
+      revoke_gateway_command);
+  add("suspend-member", "Stop all payments from and to a member. A stop order too", suspend_member_command);
+  add("resume-member", "Lift a member's suspension", resume_member_command);
+  add("close-window", "End the open settlement window, with the clerk's key alone", close_window_command);
+  add("show-window", "Print each member's totals and net for a window", show_window_command);
+  add("settle-window", "Record that a closed window's nets have been paid", settle_window_command);
+  add("raise-version", "Move the ledger to the next version of its rules, once every seat can run it",
+      raise_version_command);
   add("set-time", "Set the ledger's time right, after wrong clocks have dated it in the future",
       set_time_command);
   add("approve-images", "Approve new images, which upgrades the cluster within one period",
       approve_images_command);
   add("replace-warden", "Give a seat a new warden, and shut the old one's key out", replace_warden_command);
+  add("replace-seat", "Give a seat whose machines are lost new hosts and a new warden", replace_seat_command);
   add("withdraw", "Make a motion that was signed, and then abandoned, worthless", withdraw_command);
   add("show", "Say in plain words what a motion or a genesis file means", show_command);
   add("sign", "Add an operator's signature to a motion; needs no network", sign_command);

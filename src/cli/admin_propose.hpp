@@ -1,22 +1,18 @@
 #pragma once
 
-// The subcommands of `admin` that make a motion. With --propose each only writes it to a file. Without, it
-// also signs and submits it, for somebody who holds enough keys.
+// The subcommands of `admin` that make a motion about images or wardens, or against another motion.
 
-#include "cli/command.hpp"
-#include "cluster/motion.hpp"
+#include "cli/admin_draft.hpp"
 
 namespace keelhold::cli {
 
-Action open_accounts_command(CLI::App& command);
-Action fund_command(CLI::App& command);
-Action admit_gateway_command(CLI::App& command);
-Action revoke_gateway_command(CLI::App& command);
-Action set_time_command(CLI::App& command);
+Expected<> check_seat(const Cluster& cluster, Seat seat);
+// Appoints `named` as the seat's warden. If that is all zeros, a key is made here.
+Expected<Matter> draft_replacement(const Cluster& cluster, const DraftOptions& options, Seat seat,
+                                   const PublicKey& named);
+
 Action approve_images_command(CLI::App& command);
 Action replace_warden_command(CLI::App& command);
 Action withdraw_command(CLI::App& command);
-
-void show(const Motion& motion, const Cluster* known, Output& output);
 
 }  // namespace keelhold::cli

@@ -1,11 +1,12 @@
 #include "cli/admin_submit.hpp"
 
-#include "admin/membership.hpp"
+#include "admin/gateway_key_check.hpp"
 #include "base/overloaded.hpp"
-#include "client/socket_shell.hpp"
+#include "cli/options.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/lists_in_force.hpp"
 #include "cluster/provision.hpp"
+#include "cluster/releases.hpp"
 #include "os/cluster_files.hpp"
 #include "os/random.hpp"
 #include "protocol/limits.hpp"
@@ -28,6 +29,10 @@ std::string describe_done(const AdmitGateway& admit, u64 /*value*/) {
   return fmt::format("Admitted gateway {} for institution {}", admit.gateway, admit.institution);
 }
 
+std::string describe_done(const ReadmitGateway& again, u64 value) {
+  return describe_done(again.admission, value);
+}
+
 std::string describe_done(const RevokeGateway& revoke, u64 /*value*/) {
   return fmt::format("Revoked gateway {}", revoke.gateway);
 }
@@ -36,12 +41,67 @@ std::string describe_done(const SetTime& /*set*/, u64 /*value*/) {
   return "Set the ledger's time by the seats' clocks";
 }
 
+std::string describe_done(const AddMember& add, u64 /*value*/) {
+  return fmt::format("Added institution {}", add.member);
+}
+
+std::string describe_done(const SetLimits& set, u64 /*value*/) {
+  return fmt::format("Set the limits of institution {}", set.member);
+}
+
+std::string describe_done(const DefundAccount& defund, u64 /*value*/) {
+  return fmt::format("Took {} out of account {}", defund.amount, defund.account);
+}
+
+std::string describe_done(const ResumeMember& resume, u64 /*value*/) {
+  if (resume.suspension == no_position)
+    return fmt::format("Withdrew every unused stop order against institution {}", resume.member);
+  return fmt::format("Resumed institution {}", resume.member);
+}
+
+std::string describe_done(const SettleWindow& settle, u64 /*value*/) {
+  return fmt::format("Settled window {}", settle.window);
+}
+
+std::string describe_done(const RaiseVersion& raise, u64 /*value*/) {
+  return fmt::format("Raised the ledger to version {}", raise.version);
+}
+
+std::string describe_invalid(const AddMember& add) {
+  return fmt::format("institution {} is a member already, or there are {} members", add.member,
+                     limits::members);
+}
+
+std::string describe_invalid(const SetLimits& set) {
+  return fmt::format("there is no institution {}", set.member);
+}
+
+std::string describe_invalid(const DefundAccount& defund) {
+  return fmt::format("there is no account {} with {} available", defund.account, defund.amount);
+}
+
+std::string describe_invalid(const ResumeMember& resume) {
+  if (resume.suspension == no_position)
+    return fmt::format("institution {} is suspended, so its stop orders are used up", resume.member);
+  return fmt::format("institution {} is not under the suspension at position {}", resume.member,
+                     resume.suspension);
+}
+
+std::string describe_invalid(const SettleWindow& settle) {
+  return fmt::format("window {} is not the oldest that is closed and unsettled", settle.window);
+}
+
+std::string describe_invalid(const RaiseVersion& raise) {
+  return fmt::format("{} is not the ledger's next version", raise.version);
+}
+
 std::string describe_invalid(const SetTime& /*set*/) {
   return "it names an impossible date";
 }
 
-std::string describe_invalid(const OpenAccounts& /*open*/) {
-  return fmt::format("a cluster has at most {} accounts", limits::accounts);
+std::string describe_invalid(const OpenAccounts& open) {
+  return fmt::format("there was no institution {}, or the ledger would have more than {} accounts",
+                     open.institution, limits::accounts);
 }
 
 std::string describe_invalid(const FundAccount& fund) {
@@ -50,8 +110,16 @@ std::string describe_invalid(const FundAccount& fund) {
 }
 
 std::string describe_invalid(const AdmitGateway& admit) {
-  return fmt::format("{} is neither the next free gateway number nor a gateway of institution {}",
-                     admit.gateway, admit.institution);
+  return fmt::format(
+      "{} is neither the next free gateway number nor a gateway of institution {}, or the order does not "
+      "name "
+      "that gateway's latest stop order. To admit it in spite of a stop, propose it again, without --serial "
+      "or with --stop",
+      admit.gateway, admit.institution);
+}
+
+std::string describe_invalid(const ReadmitGateway& again) {
+  return describe_invalid(again.admission);
 }
 
 std::string describe_invalid(const RevokeGateway& revoke) {
@@ -66,41 +134,48 @@ Expected<> report_withdrawal(u64 serial, Position position, Output& output) {
   return {};
 }
 
-Expected<> report(const OperatorOrder& order, const order_outcome::Executed& executed, Output& output) {
-  const OperationResult& result = executed.verdict;
+Expected<> report(const NumberedMotion& order, const order_outcome::Executed& executed, Output& output) {
+  const OperatorResult& result = executed.result;
   if (only_spends_serial(order)) return report_withdrawal(order.serial, result.position, output);
-  output.json["outcome"] = executed.undone_by ? "undone" : to_string(result.outcome);
+  output.json["outcome"] = executed.undone_by ? "undone" : to_string(result.verdict);
   output.json["position"] = result.position;
-  if (result.outcome != Outcome::ok) {
+  if (result.verdict != Verdict::ok) {
     return failure("the order was invalid at journal position {}, and did nothing: {}", result.position,
                    std::visit([](const auto& action) { return describe_invalid(action); }, order.action));
   }
   if (const auto& later = executed.undone_by) {
+    if (const auto* suspension = std::get_if<tail::Suspension>(&later->tail)) {
+      return failure(
+          "this order is not in force: it spent serial {} earlier, and institution {} has been suspended "
+          "again since",
+          order.serial, suspension->member);
+    }
+    const auto* revoked = std::get_if<tail::Revocation>(&later->tail);
     return failure(
-        "this order is not in force: it spent serial {} earlier, and order {} has {} gateway {} since; "
+        "this order is not in force: it spent serial {} earlier, and {} has {} gateway {} since; "
         "propose it again",
-        order.serial, later->id, later->kind == EntryKind::revocation ? "revoked" : "given a new key to",
-        later->gateway);
+        order.serial, later->first.id == 0 ? "a stop order" : fmt::format("order {}", later->first.id),
+        revoked != nullptr ? "revoked" : "given a new key to",
+        revoked != nullptr ? revoked->gateway : std::get<tail::Admission>(later->tail).gateway);
   }
-  if (std::holds_alternative<OpenAccounts>(order.action)) output.json["first_account"] = result.value;
-  output.say(
-      "{} (serial {}, journal position {}).",
-      std::visit([&](const auto& action) { return describe_done(action, result.value); }, order.action),
-      order.serial, result.position);
+  if (std::holds_alternative<OpenAccounts>(order.action)) output.json["first_account"] = result.first_account;
+  output.say("{} (serial {}, journal position {}).",
+             std::visit([&](const auto& action) { return describe_done(action, result.first_account); },
+                        order.action),
+             order.serial, result.position);
   if (executed.earlier)
     output.say("An earlier copy of this order did that, at {}. It was not done twice.",
                format_time(*executed.earlier));
   return {};
 }
 
-Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, const AdminOptions& options,
+Expected<> submit_order(const Cluster& cluster, const NumberedMotion& order,
+                        const std::vector<OperatorSignature>& signatures, const AdminOptions& options,
                         std::string_view to_ask_again, Output& output) {
   using namespace order_outcome;
   const auto key = load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files);
   KEELHOLD_TRY(key);
-  const auto check = check_for(cluster, request.order.action, options);
-  KEELHOLD_TRY(check);
-  const u64 serial = request.order.serial;
+  const u64 serial = order.serial;
   output.json["serial"] = serial;
   // Said first, or an operator whose command was killed could only order the same thing a second time.
   output.say("Submitting order {}. If this is interrupted, ask again by {}.", serial, to_ask_again);
@@ -127,7 +202,7 @@ Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, 
                    return failure("the order was not sent: {}", refused.reason.message);
                  },
                  [&](const SerialTaken& /*taken*/) -> Expected<> {
-                   if (only_spends_serial(request.order)) {
+                   if (only_spends_serial(order)) {
                      return failure(
                          "too late: serial {} went to another order. To learn whether that was the abandoned "
                          "one, submit it, which can do nothing now",
@@ -136,12 +211,58 @@ Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, 
                    return failure(
                        "serial {} went to another order, so this one did nothing: propose it again", serial);
                  },
-                 [&](const Executed& executed) { return report(request.order, executed, output); }},
-      desk.execute(request, *check));
+                 [&](const Executed& executed) { return report(order, executed, output); }},
+      desk.execute({order.command(), signatures},
+                   [&] { return check_order(cluster, order, options, desk, output); }));
 }
 
-Expected<> submit_images(const Cluster& cluster, const Approval& approval, const ClusterDirectory& directory,
+// How the outcomes of a stop order are worded.
+struct StopWords {
+  std::string target;
+  std::string_view stopped;
+  std::string_view let_in;
+};
+
+StopWords words_for(const StopAction& action) {
+  return std::visit(Overloaded{[](const SuspendMember& suspend) {
+                                 return StopWords{fmt::format("institution {}", suspend.member), "suspended",
+                                                  "resumed, or its stop orders were withdrawn,"};
+                               },
+                               [](const StopGateway& stop) {
+                                 return StopWords{fmt::format("gateway {}", stop.gateway), "revoked",
+                                                  "admitted"};
+                               }},
+                    action);
+}
+
+Expected<> submit_stop(const Cluster& cluster, const StopMotion& stop,
+                       const std::vector<OperatorSignature>& signatures, const AdminOptions& options,
+                       Output& output) {
+  return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<> {
+    const auto result = desk.stop({stop.command(), signatures});
+    if (!result) return report_unknown(result.error(), output);
+    note_outcome(result->disposition, result->position, output);
+    const auto [target, stopped, let_in] = words_for(stop.action);
+    if (result->disposition == Disposition::executed) {
+      output.say("From journal position {} on, {} is {}.", result->position, target, stopped);
+    } else if (result->disposition == Disposition::already) {
+      output.say("The stop is in force: {} is {} already, since before journal position {}.", target, stopped,
+                 result->position);
+      output.say("This is no new stop. If an order to lift the one in force has been signed, withdraw that.");
+    } else if (result->disposition == Disposition::undone) {
+      return failure("{} is NOT {}: it was {} since this order was proposed. Propose it again", target,
+                     stopped, let_in);
+    } else {
+      return failure("the order was {}, and did nothing: there is no {}", to_string(result->disposition),
+                     target);
+    }
+    return {};
+  });
+}
+
+Expected<> submit_images(const Cluster& cluster, const Motion& motion, const ClusterDirectory& directory,
                          Output& output) {
+  const Approval approval = motion.approval();
   const auto hosts = compare_with_hosts(cluster, directory, approval.list);
   KEELHOLD_TRY(hosts);
   KEELHOLD_TRY(install_approval(cluster, approval, directory.images()));
@@ -157,6 +278,11 @@ Expected<> submit_images(const Cluster& cluster, const Approval& approval, const
   const std::size_t confirmed = hosts->answered.size() - hosts->beyond.size();
   output.json["seats_confirmed"] = confirmed;
   output.json["seats_unconfirmed"] = cluster.seats() - confirmed;
+  if (motion.is_founding()) {
+    KEELHOLD_TRY(store_motion(motion, directory.founding_motion()));
+    output.say("Cluster {} is founded. Each machine can now `keelhold join` it.", to_hex(cluster.id()));
+    return {};
+  }
   if (confirmed == cluster.seats()) return {};
   output.say(
       "Only {} of {} seats confirmed that. A host that has another list {}, or a later one, ignores this one "
@@ -224,25 +350,85 @@ Expected<> submit_withdrawal(const Motion& motion, const ClusterDirectory& direc
   return {};
 }
 
-}  // namespace
-
-void add_new_member_flag(CLI::App& command, AdminOptions& options) {
-  // Brings a member in. Off, because a mistyped number would make one whose accounts take money that nobody
-  // can spend; turn it on for a member's first order. See journal/bugs/w134-a-slip-makes-a-member.md.
-  command.add_flag("--new-member", options.is_new_member,
-                   "The order names an institution that is not a member yet");
+std::optional<MemberId> member_named_by(const NumberedAction& action) {
+  if (const auto* add = std::get_if<AddMember>(&action)) return add->member;
+  if (const auto* open = std::get_if<OpenAccounts>(&action)) return open->institution;
+  if (const auto* admit = admission_in(action)) return admit->institution;
+  if (const auto* set = std::get_if<SetLimits>(&action)) return set->member;
+  return std::nullopt;
 }
 
-Expected<OperatorDesk::Check> check_for(const Cluster& cluster, const OperatorAction& action,
-                                        const AdminOptions& options) {
-  MembershipCheck check{cluster.genesis(), action, options.is_new_member};
-  if (!check.is_needed()) return OperatorDesk::Check();
-  if (std::holds_alternative<AdmitGateway>(action) && cluster.genesis().opening.gateways > 0) {
-    auto keys = load_gateway_keys(cluster, ClusterDirectory(options.directory));
-    KEELHOLD_TRY(keys);
-    check.first_gateway_keys = std::move(*keys);
+// Nothing takes a version back, and every replica that cannot run it stops.
+Expected<> check_version(LedgerVersion version, const AdminOptions& options) {
+  if (version <= first_ledger_version) return {};
+  if (version <= newest_ledger_version) {
+    const auto surveyor = Surveyor::open(ClusterDirectory(options.directory));
+    if (!surveyor)
+      return failure("cannot ask the wardens which releases they run: {}", surveyor.error().message);
+    return check_seats_can_run(surveyor->survey(3s), version, options.ignored_seats);
   }
-  return [check = std::move(check)](std::span<const JournalEntry> earlier) { return check.run(earlier); };
+  return failure(
+      "this release runs the ledger only up to version {}, so version {} would stop its replicas. Upgrade "
+      "every seat first, and then use the new release's command",
+      newest_ledger_version, version);
+}
+
+}  // namespace
+
+void add_clerk_options(CLI::App& command, AdminOptions& options) {
+  add_directory(command, options.directory);
+  command.add_option("--key", options.key_files, "The clerk's key file, instead of the directory's")
+      ->allow_extra_args(false);
+  command.add_option("--timeout", options.timeout_s, "Seconds to wait for an answer")->capture_default_str();
+}
+
+void note_outcome(Disposition disposition, Position position, Output& output) {
+  output.json["outcome"] = disposition == Disposition::executed ? "ok" : to_string(disposition);
+  output.json["position"] = position;
+}
+
+Expected<> report_unknown(const Error& trouble, Output& output) {
+  output.json["outcome"] = "unknown";
+  return failure("the outcome is unknown ({}): run the same command again", trouble.message);
+}
+
+void add_ignored_seats(CLI::App& command, std::vector<Seat>& seats) {
+  // Keeps one faulty seat from holding back an upgrade. Off, because that seat stops voting; use it when the
+  // seat cannot be repaired first. See journal/rolling-upgrades.md.
+  add_number(command, "--ignore-seat", seats, "Raise the ledger's version although this seat cannot run it")
+      ->allow_extra_args(false);
+}
+
+Expected<> check_order(const Cluster& cluster, const NumberedMotion& order, const AdminOptions& options,
+                       OperatorDesk& desk, Output& output) {
+  if (const auto* raise = std::get_if<RaiseVersion>(&order.action))
+    return check_version(raise->version, options);
+  const auto* add = std::get_if<AddMember>(&order.action);
+  const auto member = member_named_by(order.action);
+  if (!member || only_spends_serial(order)) return {};
+  const auto exists = desk.member(*member);
+  KEELHOLD_TRY(exists);
+  // What the ledger would have said there, had the order been sent.
+  if ((add != nullptr) == exists->has_value()) note_outcome(Disposition::invalid, desk.read_at(), output);
+  if (add != nullptr && *exists) {
+    return failure("institution {} is a member already. Check the number", *member);
+  }
+  if (add == nullptr && !*exists) {
+    return failure(
+        "there is no institution {}. Check the number, or bring it in with `keelhold admin add-member` and "
+        "then "
+        "make this order again",
+        *member);
+  }
+  const auto* admit = admission_in(order.action);
+  if (admit == nullptr) return {};
+  const auto keys = cluster.genesis().opening.gateways > 0
+                        ? load_gateway_keys(cluster, ClusterDirectory(options.directory))
+                        : std::vector<PublicKey>{};
+  KEELHOLD_TRY(keys);
+  return desk.find_key({admit->key, admit->institution}).and_then([&](const auto& holder) {
+    return check_gateway_key(*admit, cluster.genesis(), *keys, holder);
+  });
 }
 
 SigningKey key_to_ask_for_roster(const Cluster& cluster, const AdminOptions& options) {
@@ -258,7 +444,7 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
   if (std::holds_alternative<FoundingWithdrawal>(motion.matter)) {
     KEELHOLD_TRY(check_concerns(motion, *cluster, directory.root()));
   } else if (digest_of(motion.genesis) != cluster->id()) {
-    const auto* order = std::get_if<OperatorOrder>(&motion.matter);
+    const auto* order = std::get_if<NumberedMotion>(&motion.matter);
     if (const auto& descent = cluster->genesis().descent;
         order != nullptr && descent && descent->parent == digest_of(motion.genesis)) {
       return failure(
@@ -270,32 +456,29 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
     return failure("this motion is for another cluster than the one in {}: change --dir",
                    directory.root().string());
   }
-  if (motion.missing() > 0) {
+  if (motion.missing(&*cluster) > 0) {
     return failure("{} more of the operators must sign this motion, with `keelhold admin sign`",
-                   motion.missing());
+                   motion.missing(&*cluster));
   }
   return std::visit(
-      Overloaded{[&](const OperatorOrder& order) {
-                   return submit_order(*cluster, {order, motion.signatures}, options, to_ask_again, output);
-                 },
-                 [&](const ImageList& /*list*/) {
-                   return submit_images(*cluster, motion.approval(), directory, output);
-                 },
-                 [&](const Founding& /*founding*/) {
-                   return submit_images(*cluster, motion.approval(), directory, output).and_then([&] {
-                     return store_motion(motion, directory.founding_motion());
-                   });
-                 },
-                 [&](const WardenList& list) {
-                   return submit_wardens(*cluster, {list, motion.signatures}, options, output);
-                 },
-                 [](const Upgrade& /*upgrade*/) -> Expected<> {
-                   return failure(
-                       "an upgrade is not submitted: run `keelhold upgrade --from` on each machine");
-                 },
-                 [&](const FoundingWithdrawal& /*withdrawal*/) {
-                   return submit_withdrawal(motion, directory, output);
-                 }},
+      Overloaded{
+          [&](const NumberedMotion& order) {
+            return submit_order(*cluster, order, motion.signatures, options, to_ask_again, output);
+          },
+          [&](const StopMotion& stop) {
+            return submit_stop(*cluster, stop, motion.signatures, options, output);
+          },
+          [&](const ImageList& /*list*/) { return submit_images(*cluster, motion, directory, output); },
+          [&](const Founding& /*founding*/) { return submit_images(*cluster, motion, directory, output); },
+          [&](const WardenList& list) {
+            return submit_wardens(*cluster, {list, motion.signatures}, options, output);
+          },
+          [](const Upgrade& /*upgrade*/) -> Expected<> {
+            return failure("an upgrade is not submitted: run `keelhold upgrade --from` on each machine");
+          },
+          [&](const FoundingWithdrawal& /*withdrawal*/) {
+            return submit_withdrawal(motion, directory, output);
+          }},
       motion.matter);
 }
 

@@ -2,6 +2,7 @@
 
 #include "admin/operator_desk.hpp"
 #include "cli/command.hpp"
+#include "client/socket_shell.hpp"
 #include "cluster/motion.hpp"
 
 namespace keelhold::cli {
@@ -11,13 +12,35 @@ struct AdminOptions {
   std::filesystem::path directory;
   std::vector<std::filesystem::path> key_files;
   u32 timeout_s = 30;
-  bool is_new_member = false;
+  std::vector<Seat> ignored_seats;
 };
 
-void add_new_member_flag(CLI::App& command, AdminOptions& options);
-// Empty if nothing that the journal holds could make the order a slip.
-Expected<OperatorDesk::Check> check_for(const Cluster& cluster, const OperatorAction& action,
-                                        const AdminOptions& options);
+// --dir, --key and --timeout, for a command that signs no motion.
+void add_clerk_options(CLI::App& command, AdminOptions& options);
+
+// --ignore-seat, for a command that may raise the ledger's version.
+void add_ignored_seats(CLI::App& command, std::vector<Seat>& seats);
+
+// Calls `use` with a desk that has the clerk's key. `use` returns an Expected.
+template <class Use>
+std::invoke_result_t<Use, OperatorDesk&> with_desk(const Cluster& cluster, const AdminOptions& options,
+                                                   Use use) {
+  const auto key = load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files);
+  KEELHOLD_TRY(key);
+  SocketShell shell;
+  OperatorDesk desk(cluster, shell, *key, std::chrono::seconds(options.timeout_s));
+  return use(desk);
+}
+
+// Sets `outcome` and `position` for --json.
+void note_outcome(Disposition disposition, Position position, Output& output);
+// The failure of a command that got no answer, and is safe to repeat as it is.
+Expected<> report_unknown(const Error& trouble, Output& output);
+
+// Refuses an order, whose serial is due, for an unknown member, with another's key, or for a version that
+// would stop the cluster.
+Expected<> check_order(const Cluster& cluster, const NumberedMotion& order, const AdminOptions& options,
+                       OperatorDesk& desk, Output& output);
 
 // The clerk's or an operator's if there is one here, since replicas then answer too. Or else a stranger's.
 SigningKey key_to_ask_for_roster(const Cluster& cluster, const AdminOptions& options);

@@ -4,10 +4,13 @@
 
 #include "audit/door_source.hpp"
 #include "audit/net_positions.hpp"
+#include "cli/detailed_export.hpp"
 #include "cli/options.hpp"
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
+#include "cluster/store_stream.hpp"
+#include "host/open_store.hpp"
 #include "ledger/preload.hpp"
 #include "os/clock.hpp"
 #include "os/cluster_files.hpp"
@@ -19,24 +22,47 @@ namespace {
 struct Options {
   std::filesystem::path directory;
   std::filesystem::path export_file;
+  bool has_every_type = false;
+  ExportScope scope;
   std::filesystem::path copy_file;
+  std::filesystem::path new_copy_file;
+  std::filesystem::path store;
+  std::filesystem::path state_file;
+  u64 key_span = Replay::default_key_span;
   std::vector<std::filesystem::path> key_files;
   u32 timeout_s = 60;
   std::string from;
   std::string to;
 };
 
-// A row for each transfer's verdict. If the audit fails, the file ends before the entry that is wrong.
+// The file of --export. If the audit fails, it ends before the entry that is wrong.
 class Export {
  public:
-  explicit Export(const std::filesystem::path& path) : path_(path), file_(path, std::ios::binary) {}
+  explicit Export(const Options& options)
+      : path_(options.export_file), scope_(options.scope), file_(path_, std::ios::binary) {
+    if (!options.has_every_type && !scope_.member && !scope_.window) return;
+    detailed_.emplace(scope_);
+    file_ << DetailedExport::header;
+  }
 
-  void add(Position position, const JournalEntry& entry) {
-    if (!is_gateways_payment(entry.kind)) return;
+  Expected<> resume(const replay::State& state) {
+    if (detailed_) detailed_->resume_in(state.open_window);
+    if (!scope_.window || *scope_.window > state.open_window) return {};
+    return failure(
+        "window {} had begun when --state was saved: give an older copy of that file, or leave --state out",
+        *scope_.window);
+  }
+
+  void add(Position position, const Entry& entry, ByteView stored) {
+    if (detailed_) {
+      file_ << detailed_->row(position, entry, stored);
+      return;
+    }
+    if (entry.type() != EntryType::transfer) return;
     std::array<char, 160> row;  // six numbers of at most 20 digits, and an outcome
     const char* end =
-        fmt::format_to(row.data(), FMT_COMPILE("{},{},{},{},{},{},{}\n"), position, entry.gateway, entry.id,
-                       entry.debit, entry.credit, entry.amount, to_string(entry.outcome));
+        fmt::format_to(row.data(), FMT_COMPILE("{},{},{},{},{},{},{}\n"), position, entry.first.book,
+                       entry.first.id, entry.debit, entry.credit, entry.amount, to_string(entry.verdict));
     file_.write(row.data(), end - row.data());
   }
 
@@ -52,8 +78,19 @@ class Export {
 
  private:
   std::filesystem::path path_;
+  ExportScope scope_;
   std::ofstream file_;
+  std::optional<DetailedExport> detailed_;  // otherwise only transfers get a row
 };
+
+// An export with no rows would pass for a day without payments.
+Expected<> check_exists(const ExportScope& scope, const AuditReport& report) {
+  if (scope.member && !report.members.contains(*scope.member))
+    return failure("--institution: there is no institution {}", *scope.member);
+  if (scope.window && (*scope.window == 0 || *scope.window > report.open_window))
+    return failure("--window: there is no window {}: they are 1 to {}", *scope.window, report.open_window);
+  return {};
+}
 
 Expected<std::vector<KeySeed>> load_gateway_seeds(const std::filesystem::path& directory) {
   const std::filesystem::path file = ClusterDirectory(directory).gateway_keys();
@@ -95,11 +132,13 @@ Expected<JournalRange> parse_range(const Options& options) {
 }
 
 // The sums are strings, since they may pass 64 bits.
-void print(const NetPositions& positions, bool is_closed, Output& output) {
+void print(const NetPositions& positions, Position resumed_at, bool is_closed, Output& output) {
+  const Position first = std::max(positions.first(), resumed_at);
+  const Position end = std::max(positions.end(), resumed_at);
   auto rows = nlohmann::ordered_json::array();
   constexpr std::string_view columns = "  {:>11} {:>17} {:>17} {:>17} {:>17} {:>17}";
   output.say(
-      "Net positions for the entries from position {} up to {}{}:", positions.first(), positions.end(),
+      "Net positions for the entries from position {} up to {}{}:", first, end,
       is_closed ? "" : " (these positions are final, but the range that you asked for may still change)");
   output.say(columns, "institution", "received", "paid", "net", "within", "funded");
   for (const auto& [institution, flows] : positions.flows()) {
@@ -112,7 +151,7 @@ void print(const NetPositions& positions, bool is_closed, Output& output) {
                     {"funded", fmt::format("{}", flows.funded)}});
   }
   output.json["net_positions"] = {
-      {"from", positions.first()}, {"to", positions.end()}, {"closed", is_closed}, {"institutions", rows}};
+      {"from", first}, {"to", end}, {"closed", is_closed}, {"institutions", rows}};
 }
 
 void print(const AuditReport& report, Output& output) {
@@ -128,7 +167,11 @@ void print(const AuditReport& report, Output& output) {
                  {"void_runs", totals.void_runs},
                  {"operator_orders", totals.operator_orders},
                  {"money", report.money},
-                 {"funded", totals.funded},
+                 {"funded", fmt::format("{}", totals.funded.value())},
+                 {"defunded", fmt::format("{}", totals.defunded.value())},
+                 {"stop_orders", totals.stop_orders},
+                 {"repeated_keys", report.repeated_keys},
+                 {"resumed_at", std::to_string(report.resumed_at)},
                  {"accounts", report.accounts},
                  {"accounts_compared", report.accounts_compared},
                  {"complete", is_complete}};
@@ -144,13 +187,48 @@ void print(const AuditReport& report, Output& output) {
   output.say("  verdicts  {} settled and {} declined, each as the rules say", totals.settled,
              totals.declined);
   output.say("  money     {} in all: the opening balances, and {} that operators funded", report.money,
-             totals.funded);
+             totals.funded.value() - totals.defunded.value());
+  if (report.resumed_at > 0)
+    output.say("  resumed   the first {} entries were checked by earlier audits", report.resumed_at);
+  if (report.repeated_keys > 0) {
+    output.say(
+        "  WARNING   {} calls, the first at position {}, used a key again. Their gateways told the ledger "
+        "that "
+        "it was new",
+        report.repeated_keys, report.first_repeated_key);
+  }
   if (report.accounts_compared > 0 || is_complete) {
     output.say("  balances  {} of {} accounts were read, and equal the replay", report.accounts_compared,
                report.accounts);
   }
   if (!is_complete)
     output.say("  not read  a balance can be read only with an admitted key of its member, in keys/gateways");
+}
+
+Expected<Bytes> load_progress(const std::filesystem::path& file) {
+  if (file.empty() || !std::filesystem::exists(file)) return {};
+  return load_file(file, std::filesystem::file_size(file));
+}
+
+// The entries that earlier audits checked are not seen again, so they cannot be summed up.
+Expected<> check_is_new(const JournalRange& range, bool has_start, const AuditReport& report) {
+  const auto is_old = [&](const JournalMark& mark) {
+    const auto* time = std::get_if<Time>(&mark);
+    return time != nullptr ? *time <= report.resumed_after : std::get<Position>(mark) < report.resumed_at;
+  };
+  if (!is_old(range.to) && (!has_start || !is_old(range.from))) return {};
+  return failure("that range has entries from before position {}, where --state resumes: leave --state out",
+                 report.resumed_at);
+}
+
+Expected<> open_new_copy(const std::filesystem::path& path, std::ofstream& file) {
+  if (path.empty()) return {};
+  if (std::error_code none; exists(path, none))
+    return failure("--save-copy would write over {}", path.string());
+  KEELHOLD_TRY(make_private_file(path));
+  file.open(path, std::ios::binary);
+  if (!file) return failure("cannot write {}", path.string());
+  return {};
 }
 
 Expected<> run_audit(const Options& options, Output& output) {
@@ -167,24 +245,50 @@ Expected<> run_audit(const Options& options, Output& output) {
   if (!options.export_file.empty()) {
     if (std::error_code none; equivalent(options.export_file, options.copy_file, none))
       return failure("--export would write over the file of --copy");
+    // A pipe has no canonical path.
+    if (std::error_code none; !options.state_file.empty() && weakly_canonical(options.export_file, none) ==
+                                                                 weakly_canonical(options.state_file, none))
+      return failure("--export would write over the file of --state");
     KEELHOLD_TRY(make_private_file(options.export_file));
-    KEELHOLD_TRY(rows.emplace(options.export_file).check());
+    KEELHOLD_TRY(rows.emplace(options).check());
   }
-  NetPositions positions(cluster->genesis().opening, *range);
+  std::ofstream new_copy;
+  KEELHOLD_TRY(open_new_copy(options.new_copy_file, new_copy));
+  NetPositions positions(*range);
   InventedEntryCheck invented(*cluster);
-  const auto observer = [&](Position position, const JournalEntry& entry) {
-    invented.add(position, entry);
+  const auto observer = [&](Position position, const Entry& entry, ByteView bytes) {
+    invented.add(position, bytes);
     positions.add(position, entry);
-    if (rows) rows->add(position, entry);
+    if (rows) rows->add(position, entry, bytes);
+    if (new_copy.is_open()) new_copy.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
   };
   SocketShell shell;
   DoorSource source(*cluster, shell, *key, std::move(*seeds), std::chrono::seconds(options.timeout_s));
   std::ifstream copy(options.copy_file, std::ios::binary);
   if (!options.copy_file.empty() && !copy) return failure("cannot open {}", options.copy_file.string());
-  const auto report = audit(*cluster, source, observer, copy ? &copy : nullptr);
+  std::optional<StoreStream> stored;
+  if (!options.store.empty()) {
+    const auto reader = open_existing_store(options.store);
+    if (!reader) return in_context("--store", reader.error());
+    stored.emplace(TreeShape(*cluster), *reader);
+  }
+  std::istream first_entries(copy ? copy.rdbuf() : nullptr);
+  if (stored) first_entries.rdbuf(&*stored);
+  auto progress = load_progress(options.state_file);
+  KEELHOLD_TRY(progress);
+  const auto report = audit(
+      *cluster, source, observer,
+      {.key_span = options.key_span,
+       .copy = first_entries ? &first_entries : nullptr,
+       .progress = options.state_file.empty() ? nullptr : &*progress,
+       .on_resume = [&](const replay::State& state) { return rows ? rows->resume(state) : Expected<>(); }});
+  if (stored && !stored->outcome()) return in_context(options.store.string(), stored->outcome().error());
   KEELHOLD_TRY(report);
+  KEELHOLD_TRY(check_is_new(*range, !options.from.empty(), *report));
   KEELHOLD_TRY(invented.outcome());
+  KEELHOLD_TRY(check_exists(options.scope, *report));
   if (rows) KEELHOLD_TRY(rows->close());
+  if (!new_copy.flush()) return failure("cannot write {}", options.new_copy_file.string());
   // An empty report would be true, but such a number is more likely a Unix time, or another ledger's.
   if (const auto* from = std::get_if<Position>(&range->from);
       from != nullptr && *from > report->header.journal_size) {
@@ -193,14 +297,23 @@ Expected<> run_audit(const Options& options, Output& output) {
         "2027-01-31T18:30:00Z",
         *from, report->header.journal_size);
   }
+  if (!options.state_file.empty()) KEELHOLD_TRY(store_file(options.state_file, *progress, Readers::owner));
   print(*report, output);
+  if (stored) {
+    output.json["entries_from_store"] = stored->entries();
+    output.say("  store     the first {} entries were read from {}", stored->entries(),
+               options.store.string());
+  }
+  output.json["open_window"] = std::to_string(report->open_window);
+  if (options.scope.window == report->open_window)
+    output.say("  export    window {} is still OPEN, so more rows may follow", report->open_window);
   output.json["invented"] = cluster->invented_entries();
   if (cluster->invented_entries() > 0) {
     output.say(
         "  TRIAL     the first {} entries are invented, as the genesis file says: no gateway signed them",
         cluster->invented_entries());
   }
-  print(positions, is_closed(*range, report->header), output);
+  print(positions, report->resumed_at, is_closed(*range, report->header), output);
   return {};
 }
 
@@ -210,11 +323,33 @@ Action audit_command(CLI::App& command) {
   auto options = std::make_shared<Options>();
   add_directory(command, options->directory);
   command.add_option("--export", options->export_file,
-                     "Write every verdict here, as position,gateway,id,debit,credit,amount,outcome");
+                     "Write every transfer here, as position,gateway,id,debit,credit,amount,outcome");
+  command
+      .add_flag("--detailed", options->has_every_type,
+                "Export entries of every type, with a header, times and references")
+      ->needs("--export");
+  add_number(command, "--institution,--member", options->scope.member,
+             "Likewise, but only this member's, and only what it may see")
+      ->needs("--export");
+  add_number(command, "--window", options->scope.window, "Likewise, but only this settlement window's")
+      ->needs("--export");
   command.add_option("--from", options->from, "Net positions start at this journal position, or time in UTC");
   command.add_option("--to", options->to, "Net positions end just before this one; all is audited anyway");
   command.add_option("--copy", options->copy_file,
                      "A file or pipe with the journal's first entries. They are checked, but not fetched");
+  command
+      .add_option("--store", options->store,
+                  "Likewise, a seat's store: a directory, or a bucket's .toml file")
+      ->excludes("--copy");
+  command.add_option("--state", options->state_file,
+                     "Resume from this file if it exists, and save there how far a clean audit has come");
+  command
+      .add_option("--save-copy", options->new_copy_file,
+                  "Write the whole journal to this new file, for a later --copy")
+      ->excludes("--state");
+  add_number(command, "--key-span", options->key_span,
+             "Look for a repeated idempotency key this many calls back. Each takes 80 bytes of memory")
+      ->capture_default_str();
   command.add_option("--key", options->key_files,
                      "The clerk's or an operator's key file, instead of the directory's");
   command.add_option("--timeout", options->timeout_s, "Give up after this many seconds without an answer")

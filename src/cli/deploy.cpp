@@ -1,5 +1,6 @@
 #include "cluster/deploy.hpp"
 #include "cli/options.hpp"
+#include "cluster/sites.hpp"
 
 namespace keelhold::cli {
 
@@ -34,6 +35,15 @@ Action deploy_command(CLI::App& command) {
         list(cluster.host_home(config.settings.hosts[host].name), config.agents[host].address);
       }
     }
+    output.json["sites"] = nlohmann::ordered_json::array();
+    for (const SiteLoss& loss : site_losses(plan->seats)) {
+      output.json["sites"].push_back({{"site", loss.site},
+                                      {"seats", loss.seats},
+                                      {"payments_go_on", loss.spare_seats >= 0},
+                                      {"spare_seats", std::max(loss.spare_seats, 0)},
+                                      {"keeps_every_transfer", loss.keeps_every_transfer}});
+    }
+    for (const std::string& line : describe_sites(plan->seats)) output.say("{}", line);
     output.json["cluster"] = to_hex(digest_of(founding->genesis));
     output.json["founded"] = !plan->keys;
     if (plan->keys) {

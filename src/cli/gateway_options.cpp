@@ -15,6 +15,11 @@ void GatewayOptions::add_to(CLI::App& command) {
       ->capture_default_str();
 }
 
+void GatewayOptions::add_for_member(CLI::App& command) {
+  add_to(command);
+  command.get_option("--gateway")->required()->description("Any gateway of the member");
+}
+
 Duration GatewayOptions::timeout() const {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_s));
 }
@@ -26,37 +31,72 @@ Expected<LocalGateways> GatewayOptions::open() const {
   return LocalGateways::open(directory, gateway.value_or(0), *key);
 }
 
-Expected<GatewayId> GatewayOptions::gateway_for(const LocalGateways& local, AccountId account) const {
-  return gateway ? *gateway : local.default_for(account);
+Expected<std::unique_ptr<ActingGateway>> GatewayOptions::act_for(const LocalGateways& local,
+                                                                 AccountId account) const {
+  const Expected<GatewayId> id = gateway ? *gateway : local.default_for(account);
+  KEELHOLD_TRY(id);
+  const auto key = local.key(*id);
+  KEELHOLD_TRY(key);
+  return std::make_unique<ActingGateway>(local.cluster(), *id, *key);
+}
+
+std::string explain(ReadError error, const Gateway& gateway) {
+  switch (error) {
+    case ReadError::unavailable:
+    case ReadError::busy:
+      break;
+    case ReadError::not_admitted:
+    case ReadError::wrong_book:
+      return fmt::format("gateway {} is not admitted with this key", gateway.id());
+    case ReadError::not_found:
+      return fmt::format("the journal has no such entry for gateway {}", gateway.id());
+    case ReadError::cursor_lost:
+      return "the feed does not have that cursor";
+  }
+  return gateway.trouble();
+}
+
+Expected<MemberReading> read_member(ActingGateway& acting, Duration timeout) {
+  const auto readings = acting.await<Readings>(
+      [&](auto done) { acting.gateway.read({ReadMember{}}, acting.client.now() + timeout, std::move(done)); });
+  if (!readings) return failure("cannot reach the ledger: {}", explain(readings.error(), acting.gateway));
+  return std::get<MemberReading>(readings->reads.front());
 }
 
 Expected<AccountReply> read_account(const GatewayOptions& options, AccountId account, std::size_t lines,
                                     Output& output) {
   const auto local = options.open();
   KEELHOLD_TRY(local);
-  const auto id = options.gateway_for(*local, account);
-  KEELHOLD_TRY(id);
-  const auto key = local->key(*id);
-  KEELHOLD_TRY(key);
-
-  ReadingGateway reading(local->cluster(), *id, *key);
-  Gateway& gateway = reading.gateway;
-  ClientLoop& client = reading.client;
-  std::optional<AccountReply> reply;
-  KEELHOLD_TRY(gateway.statement(account, lines, never, [&](auto answered) { reply = std::move(answered); }));
-  client.run_until(gateway, [&] { return reply.has_value(); }, client.now() + options.timeout());
+  const auto acting = options.act_for(*local, account);
+  KEELHOLD_TRY(acting);
+  Gateway& gateway = (*acting)->gateway;
+  ClientLoop& client = (*acting)->client;
+  std::optional<ReadReply<AccountReply>> told;
+  gateway.statement(account, lines, never, [&](auto answered) { told = std::move(answered); });
+  // A long statement goes on for as long as whole pages keep coming.
+  u64 pages = 0;
+  const auto has_news = [&] { return told.has_value() || gateway.router().counts().queries != pages; };
+  while (!told && client.run_until(gateway, has_news, client.now() + options.timeout()))
+    pages = gateway.router().counts().queries;
 
   output.json["account"] = account;
-  output.json["outcome"] = reply ? to_string(reply->outcome) : "unknown";
-  if (!reply) return failure("no answer in {} s: {}", options.timeout_s, gateway.router().trouble());
+  output.json["outcome"] = told ? "not_admitted" : "unknown";
+  if (!told) return failure("no answer in {} s: {}", options.timeout_s, gateway.router().trouble());
+  ReadReply<AccountReply>& reply = *told;
+  if (!reply) return failure("{}", explain(reply.error(), gateway));
+  output.json["outcome"] = to_string(reply->verdict);
   output.json["position"] = reply->position;
-  if (reply->outcome == Outcome::invalid) return failure("there is no account {}", account);
-  if (reply->outcome == Outcome::forbidden) {
-    return failure("account {} belongs to another institution than gateway {}", account, *id);
+  if (reply->verdict == Verdict::forbidden) {
+    return failure("account {} belongs to another institution than gateway {}", account, gateway.id());
   }
-  if (reply->outcome != Outcome::ok) return failure("gateway {} is not admitted with this key", *id);
+  if (reply->verdict != Verdict::ok) return failure("there is no account {}", account);
   output.json["balance"] = reply->balance;
+  output.json["reserved"] = std::to_string(reply->reserved);
+  output.json["available"] = std::to_string(reply->balance - reply->reserved);
+  output.json["state"] = to_string(reply->state);
   output.say("Account {} holds {} (at journal position {}).", account, reply->balance, reply->position);
+  if (reply->reserved != 0) output.say("Holds reserve {} of that.", reply->reserved);
+  if (reply->state != AccountState::active) output.say("Its state is {}.", to_string(reply->state));
   return std::move(*reply);
 }
 

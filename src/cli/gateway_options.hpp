@@ -13,21 +13,17 @@ struct GatewayOptions {
   double timeout_s = 10;
 
   void add_to(CLI::App& command);
+  // For a command that names no account, and so needs --gateway.
+  void add_for_member(CLI::App& command);
   Duration timeout() const;
   Expected<LocalGateways> open() const;
-  Expected<GatewayId> gateway_for(const LocalGateways& local, AccountId account) const;
+  // The one that is named, or else one of the account's institution. `local` outlives it.
+  Expected<std::unique_ptr<ActingGateway>> act_for(const LocalGateways& local, AccountId account) const;
 };
 
-// Keeps both until the command's last word is printed.
-inline PayingGateway& keep_open(std::shared_ptr<const LocalGateways> local,
-                                std::shared_ptr<PayingGateway> paying, Output& output) {
-  struct Kept {
-    std::shared_ptr<const LocalGateways> local;
-    std::shared_ptr<PayingGateway> paying;
-  };
-  output.closes_last = std::make_shared<const Kept>(Kept{std::move(local), paying});
-  return *paying;
-}
+std::string explain(ReadError error, const Gateway& gateway);
+
+Expected<MemberReading> read_member(ActingGateway& acting, Duration timeout);
 
 // Fails unless the account could be read.
 Expected<AccountReply> read_account(const GatewayOptions& options, AccountId account, std::size_t lines,

@@ -1,5 +1,6 @@
 #include "cluster/join.hpp"
 #include "cli/options.hpp"
+#include "cluster/operator_keys.hpp"
 
 namespace keelhold::cli {
 
@@ -9,6 +10,7 @@ Action join_command(CLI::App& command) {
     std::filesystem::path handout;
     std::string cluster;
     std::optional<std::filesystem::path> upgrade;
+    bool is_replacement = false;
   };
   auto options = std::make_shared<Options>();
   add_directory(command, options->directory);
@@ -23,17 +25,29 @@ Action join_command(CLI::App& command) {
       ->type_name("HEX");
   command.add_option("--upgrade", options->upgrade,
                      "If an earlier release founded the cluster: what `upgrade --into` wrote, signed");
+  // Takes keys that the founding does not name. Off, because at a founding such a key shows that the plan was
+  // tampered with; turn it on for a lost host's successor. See journal/replacing-a-seat.md.
+  command.add_flag("--replacement", options->is_replacement,
+                   "The hosts whose keys are here replace lost ones");
   return [options](Output& output) -> Expected<> {
     Digest id{};
     if (!from_hex(options->cluster, id))
       return failure("--cluster: needs {} hexadecimal digits", 2 * id.size());
     const ClusterDirectory directory(options->directory);
     const auto homes = join(id, ClusterDirectory(options->handout), directory,
-                            std::optional<ClusterDirectory>(options->upgrade));
+                            std::optional<ClusterDirectory>(options->upgrade), options->is_replacement);
     KEELHOLD_TRY(homes);
     output.json = {{"cluster", to_hex(id)}, {"homes", *homes}};
     output.say("{} has joined cluster {}.", directory.root().string(), to_hex(id));
     for (const std::filesystem::path& home : *homes) output.say("{} is ready to start.", home.string());
+    for (const std::filesystem::path& home : *homes) {
+      if (!options->is_replacement || home.parent_path() != directory.hosts()) continue;
+      const auto key = load_single_key(home / "key");
+      KEELHOLD_TRY(key);
+      const std::string named = fmt::format("{}={}", home.filename().string(), to_hex(key->public_key()));
+      output.json["hosts"].push_back(named);
+      output.say("For `keelhold admin replace-seat`: --host {}", named);
+    }
     return {};
   };
 }

@@ -1,5 +1,7 @@
 #include "cli/options.hpp"
 
+#include <charconv>
+
 #include "client/text_forms.hpp"
 
 namespace keelhold::cli {
@@ -16,6 +18,13 @@ CLI::Validator whole_number() {
     return {};
   };
   return {check, ""};
+}
+
+Expected<SeatDirectory> parse_seat_directory(std::string_view flag, const std::string& text) {
+  Seat seat = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), seat);
+  if (error != std::errc() || *end != '=') return failure("{}: {} should look like 2=/mnt/seat2", flag, text);
+  return SeatDirectory{seat, end + 1};
 }
 
 }  // namespace keelhold::cli

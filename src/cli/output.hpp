@@ -16,8 +16,6 @@ struct Output {
   // With --json this is printed when the command ends, with "error" added if it failed. Amounts, accounts,
   // ids and positions are then turned into strings, by their keys: see output.cpp.
   nlohmann::ordered_json json = nlohmann::ordered_json::object();
-  // Lives until all is printed. An outbox forgets, as it closes, what it takes the caller to have heard.
-  std::shared_ptr<const void> closes_last;
   // Runs when the command's last word is written, unless some of its output was lost.
   std::function<void()> on_delivered;
 

@@ -60,11 +60,13 @@ int run(const Program& program, int argc, char** argv, Output& output) {
   app.require_subcommand(0, 1);
   std::vector<Described> commands;
   for (const Command& command : program.commands) {
-    CLI::App* options = app.add_subcommand(command.name, command.summary);
+    std::string name = command.name;
+    std::ranges::replace(name, '_', '-');
+    CLI::App* options = app.add_subcommand(name, command.summary);
     if (const auto* describe = std::get_if<Describe*>(&command.implementation)) {
       commands.push_back({options, (*describe)(*options)});
       add_json_flag(*options);
-    } else if (argc > 1 && argv[1] == std::string_view(command.name)) {
+    } else if (argc > 1 && argv[1] == name) {
       return hand_over(std::get<OtherProgram>(command.implementation).name, argv, output);
     }
   }

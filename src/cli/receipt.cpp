@@ -1,8 +1,10 @@
 #include "audit/door_source.hpp"
+#include "cli/entry_words.hpp"
 #include "cli/gateway_options.hpp"
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
+#include "gateway/entry_json.hpp"
 #include "os/clock.hpp"
 #include "os/cluster_files.hpp"
 
@@ -23,25 +25,26 @@ struct VerifyOptions {
   std::string held_since;
 };
 
-Expected<Receipt> fetch_by_id(const FetchOptions& options) {
+Expected<Receipt> fetch_as_gateway(const FetchOptions& options) {
   const auto local = options.open();
   KEELHOLD_TRY(local);
-  const auto key = local->key(*options.gateway);
-  KEELHOLD_TRY(key);
-  ReadingGateway reading(local->cluster(), *options.gateway, *key);
-  Gateway& gateway = reading.gateway;
-  ClientLoop& client = reading.client;
-  std::optional<Expected<std::optional<Receipt>>> told;
-  KEELHOLD_TRY(gateway.receipt(*options.id, client.now() + options.timeout(),
-                               [&](auto receipt) { told = std::move(receipt); }));
-  client.run_until(gateway, [&] { return told.has_value(); });
-  KEELHOLD_TRY(*told);
-  if (const std::optional<Receipt>& receipt = **told) return *receipt;
+  const auto acting = options.act_for(*local, 0);
+  KEELHOLD_TRY(acting);
+  Gateway& gateway = (*acting)->gateway;
+  const Time deadline = (*acting)->client.now() + options.timeout();
+  auto receipt = (*acting)->await<Receipt>([&](auto done) {
+    if (options.id) return gateway.receipt(gateway.id(), *options.id, deadline, std::move(done));
+    gateway.receipt_at(*options.position, deadline, std::move(done));
+  });
+  if (receipt) return std::move(*receipt);
+  if (receipt.error() == ReadError::not_found && options.id)
+    return failure("the journal has no entry for id {} of gateway {}", *options.id, gateway.id());
+  if (receipt.error() != ReadError::unavailable) return failure("{}", explain(receipt.error(), gateway));
   return failure("no proof in {} s, which says nothing about the transfer: {}", options.timeout_s,
                  gateway.router().trouble());
 }
 
-Expected<Receipt> fetch_by_position(const FetchOptions& options) {
+Expected<Receipt> fetch_as_clerk(const FetchOptions& options) {
   const auto cluster = load_cluster(options.directory / "genesis");
   KEELHOLD_TRY(cluster);
   const auto key = load_clerk_key(*cluster, ClusterDirectory(options.directory), options.clerk_keys);
@@ -53,7 +56,7 @@ Expected<Receipt> fetch_by_position(const FetchOptions& options) {
 Expected<> fetch(const FetchOptions& options, Output& output) {
   if (!options.id && !options.position)
     return failure("name the transfer by --gateway and --id, or by --position");
-  const auto receipt = options.id ? fetch_by_id(options) : fetch_by_position(options);
+  const auto receipt = options.gateway ? fetch_as_gateway(options) : fetch_as_clerk(options);
   KEELHOLD_TRY(receipt);
   output.json["receipt"] = to_text(*receipt);
   output.say("{}", to_text(*receipt));
@@ -109,6 +112,8 @@ std::string in_words(const JournalEntry& entry) {
       return fmt::format("Nothing moved, or ever will, under gateway {}'s {} ids from {} on.", entry.gateway,
                          entry.amount, entry.id);
     case EntryKind::funding:
+      return fmt::format("No transfer: the operators' order {} (funding of account {} with {}) ended as {}.",
+                         entry.id, entry.credit, entry.amount, to_string(entry.outcome));
     case EntryKind::opening:
     case EntryKind::admission:
     case EntryKind::revocation:
@@ -123,31 +128,53 @@ std::string in_words(const JournalEntry& entry) {
   return fmt::format("Declined as {}, so nothing moved: {}.", to_string(entry.outcome), what);
 }
 
+// What an entry of any kind and format has, under the names that the other verifiers give it.
+nlohmann::ordered_json head_fields(std::string_view kind, std::string_view outcome, const auto& entry) {
+  return {{"kind", kind},           {"outcome", outcome},     {"debit", entry.debit},
+          {"credit", entry.credit}, {"amount", entry.amount}, {"reference", format_reference(entry.reference)}};
+}
+
+// Each returns the entry's time.
+Time describe(const JournalEntry& entry, Position position, Output& output) {
+  output.json.update(head_fields(to_string(entry.kind), to_string(entry.outcome), entry));
+  output.json.update({{"type", to_string(entry.kind)}, {"gateway", entry.gateway}, {"id", entry.id}});
+  if (entry.kind == EntryKind::transfer)
+    output.json.update(as_in_http([&](JsonObject& json) { add_verdict(json, position, entry); }));
+  output.say("{}", in_words(entry));
+  return entry.time;
+}
+
+Time describe(const EntryView& view, Position position, Output& output) {
+  const auto entry = decode_view(view);
+  if (entry) {
+    output.json.update(head_fields(to_string(entry->type()), to_string(entry->verdict), *entry));
+    output.json.update(as_in_http([&](JsonObject& json) { add_entry(json, position, *entry); }));
+    output.say("{}", cli::in_words(*entry));
+  } else {
+    output.json["kind"] = "unknown";
+    output.say("The entry is of a kind that only a later release can read.");
+  }
+  return view.head.time;
+}
+
 void report(const Receipt& receipt, Time at, Output& output) {
-  const JournalEntry& entry = receipt.proven.entry;
   const BlockHeader& header = receipt.attested.header;
   std::vector<Seat> seats;
   seats.reserve(receipt.attested.endorsements.size());
   for (const Endorsement& endorsement : receipt.attested.endorsements) seats.push_back(endorsement.seat());
-  output.json = {{"proved", true},
-                 {"kind", to_string(entry.kind)},
-                 {"outcome", to_string(entry.outcome)},
-                 {"gateway", entry.gateway},
-                 {"id", entry.id},
-                 {"debit", entry.debit},
-                 {"credit", entry.credit},
-                 {"amount", entry.amount},
-                 {"reference", format_reference(entry.reference)},
-                 {"time", format_time(entry.time)},
-                 {"position", receipt.proven.position},
-                 {"journal_size", header.journal_size},
-                 {"journal_root", to_hex(header.journal_root)},
-                 {"seats", seats},
-                 {"as_of", format_time(at)},
-                 {"expires", format_time(expiry_of(receipt))}};
-  output.say("{}", in_words(entry));
+  output.json = {{"proved", true}};
+  const Time made =
+      std::visit([&](const auto& entry) { return describe(entry, receipt.proven.position, output); },
+                 receipt.proven.entry);
+  output.json.update({{"time", format_time(made)},
+                      {"position", receipt.proven.position},
+                      {"journal_size", header.journal_size},
+                      {"journal_root", to_hex(header.journal_root)},
+                      {"seats", seats},
+                      {"as_of", format_time(at)},
+                      {"expires", format_time(expiry_of(receipt))}});
   output.say("  entry    at position {}, made at {}; it is final", receipt.proven.position,
-             format_time(entry.time));
+             format_time(made));
   output.say("  journal  {} entries with root {}, attested by seats {}", header.journal_size,
              to_hex(header.journal_root), fmt::join(seats, ", "));
   output.say("  as of    {}. It convinces only those who had it before {}", format_time(at),
@@ -185,14 +212,18 @@ Action receipt_command(CLI::App& command) {
   auto wanted = std::make_shared<FetchOptions>();
   CLI::App* fetching = command.add_subcommand("fetch", "Print a fresh proof of a transfer of any age");
   wanted->add_to(*fetching);
-  fetching->get_option("--gateway")->description("The gateway that sent the transfer");
+  fetching->get_option("--gateway")
+      ->description("The gateway to act as: with --id, the one that sent the transfer");
   add_number(*fetching, "--id", wanted->id, "The id that the gateway gave it")->needs("--gateway");
   fetching
-      ->add_option("--position", wanted->position, "Or its place in the journal; this takes the clerk's key")
+      ->add_option(
+          "--position", wanted->position,
+          "Or its place in the journal. This takes a gateway of either party, or else the clerk's key")
       ->transform(whole_number())
-      ->excludes("--gateway");
+      ->excludes("--id");
   fetching->add_option("--clerk-key", wanted->clerk_keys, "That key's file, if it is not in the directory")
-      ->needs("--position");
+      ->needs("--position")
+      ->excludes("--gateway");
 
   auto given = std::make_shared<VerifyOptions>();
   CLI::App* verifying = command.add_subcommand("verify", "Check a receipt offline, and say what it proves");

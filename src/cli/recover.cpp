@@ -1,10 +1,10 @@
 #include "cluster/recover.hpp"
+#include "client/text_forms.hpp"
 
-#include <charconv>
 #include <fstream>
 #include <sstream>
 
-#include "cli/command.hpp"
+#include "cli/options.hpp"
 #include "cluster/local.hpp"
 #include "cluster/plain_words.hpp"
 #include "disaster/findings.hpp"
@@ -23,6 +23,7 @@ struct Options {
   std::vector<Seat> accepted_locks;
   bool leave_out_unconfirmed = false;
   bool accept_damage = false;
+  bool keep_stores = false;
   bool only_examine = false;
   fs::path motion;
   fs::path into;
@@ -33,11 +34,9 @@ struct Options {
 Expected<> add_named(const char* flag, const std::vector<std::string>& named, Role role,
                      Survivors& survivors) {
   for (const std::string& text : named) {
-    Seat seat = 0;
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), seat);
-    if (error != std::errc() || *end != '=')
-      return failure("{}: {} should look like 2=/mnt/seat2", flag, text);
-    survivors.directories.emplace(seat, Survivors::Directory{end + 1, role});
+    const auto directory = parse_seat_directory(flag, text);
+    KEELHOLD_TRY(directory);
+    survivors.directories.emplace(directory->seat, Survivors::Directory{directory->path, role});
   }
   return {};
 }
@@ -58,6 +57,7 @@ Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost)
   survivors->trusted = options.trusted;
   survivors->accepted_locks = {options.accepted_locks.begin(), options.accepted_locks.end()};
   survivors->leave_out_unconfirmed = options.leave_out_unconfirmed;
+  survivors->keep_stores = options.keep_stores;
   survivors->accept_damage = options.accept_damage || options.only_examine;
   return survivors;
 }
@@ -75,13 +75,32 @@ void report(const Descent& descent, std::size_t seats, Output& output) {
   for (const std::string& line : describe(descent, seats)) output.say("{}", line);
 }
 
+void report_end_of_stores(const std::optional<EndOfStores>& end, Output& output) {
+  if (!end) return;
+  output.json["stores_end"] = {
+      {"position", end->position},
+      {"time", format_time(end->time)},
+      {"checkpoint", end->checkpoint ? nlohmann::ordered_json(end->checkpoint->value) : nullptr},
+      {"checkpoints_passed_over", end->checkpoints_passed_over}};
+  output.say(
+      "STORES ALONE: they had the first {0} entries, up to {1}. Whatever was saved from position {0} on is "
+      "LOST, with any "
+      "admission or revocation, and so is every request that was in flight.",
+      end->position, format_time(end->time));
+  output.say("  {}", end->checkpoint ? fmt::format("The checkpoint of height {} was used.", *end->checkpoint)
+                                     : "The trusted seat's store had no checkpoint to use.");
+  if (end->checkpoints_passed_over > 0)
+    output.say("  {} later checkpoints were unfinished, damaged, or ahead of the surviving segments.",
+               end->checkpoints_passed_over);
+}
+
 // Counts the file's rows, since a recovery that was cut short and is finished now has nothing else.
 void report_left_out(std::istream& csv, const std::string& where, Output& output) {
   u64 transfers = 0;
   u64 orders = 0;
   std::string row;
-  std::getline(csv, row);  // the heading
-  while (std::getline(csv, row)) ++(row.starts_with("transfer,") ? transfers : orders);
+  std::getline(csv, row);                                                      // the heading
+  while (std::getline(csv, row)) ++(row.ends_with(',') ? orders : transfers);  // an order has no key
   output.json["left_out_transfers"] = transfers;
   output.json["left_out_orders"] = orders;
   if (transfers + orders == 0) return;
@@ -89,15 +108,13 @@ void report_left_out(std::istream& csv, const std::string& where, Output& output
              orders, where);
   output.say(
       "  Unless the ledger is Complete, they may have been confirmed, or else declined and replaced. "
-      "No gateway sends them again by itself. Each member must retry their old keys, check the payments that "
-      "are then held "
-      "against its statements and its own records, and release only those that are still owed. It must "
-      "discard an "
-      "old key before it pays by a new one: see docs/operator/recovery.md#gateways. The "
-      "operators must check their orders too.");
+      "No gateway sends them again by itself, but a retry of an old key now pays. So each member must check "
+      "them against its statements and its own records, retry the keys that are still owed, and cancel the "
+      "rest: see docs/operator/recovery.md#gateways. The operators must check their orders too.");
 }
 
 Expected<> report_left_out(const ClusterDirectory& directory, Output& output) {
+  report_end_of_stores(end_of_stores(directory), output);
   std::ifstream csv(directory.left_out());
   if (!csv) return failure("the ledger is recovered, but {} cannot be read", directory.left_out().string());
   report_left_out(csv, fmt::format("They are listed in {}.", directory.left_out().string()), output);
@@ -191,6 +208,7 @@ Expected<> recover(const Options& options, Output& output) {
   const auto found = examine(lost, *survivors);
   KEELHOLD_TRY(found);
   report(found->descent, cluster->seats(), output);
+  report_end_of_stores(found->end_of_stores, output);
   std::istringstream csv(found->left_out);
   report_left_out(csv, "A recovery lists them in a file.", output);
   if (options.motion.empty()) return {};
@@ -230,6 +248,11 @@ Action recover_command(CLI::App& command) {
   // entry.
   command.add_flag("--leave-out-unconfirmed", options->leave_out_unconfirmed,
                    "List the requests of blocks that are in doubt, and do not execute them");
+  // See SalvageOrders::keep_stores.
+  command
+      .add_flag("--keep-stores", options->keep_stores,
+                "With stores alone: start at the trusted seat's checkpoint, and use the stores again")
+      ->needs("--trust-seat");
   command.add_option("--ignore-seat", options->ignored, "Leave this seat's disks out; repeat it");
   CLI::Option* into =
       command.add_option("--into", options->into, "For many machines: the new cluster's directory");

@@ -1,5 +1,7 @@
+#include "cli/entry_words.hpp"
 #include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
+#include "gateway/entry_json.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -10,16 +12,12 @@ struct StatementOptions : GatewayOptions {
 };
 
 void show(const StatementLine& line, AccountId account, Output& output) {
-  const JournalEntry& entry = line.entry;
+  const Entry& entry = line.entry;
   const std::string time = format_time(entry.time);
-  output.json["transfers"].push_back({{"position", line.position},
-                                      {"time", time},
-                                      {"gateway", entry.gateway},
-                                      {"id", entry.id},
-                                      {"debit", entry.debit},
-                                      {"credit", entry.credit},
-                                      {"amount", entry.amount},
-                                      {"reference", to_hex(entry.reference)}});
+  if (output.as_json) {
+    output.json["transfers"].push_back(
+        as_in_http([&](JsonObject& json) { add_statement_line(json, line.position, entry); }));
+  }
   const bool is_credit = entry.credit == account;
   output.say("{:>12}  {}  {:>14}  {} account {}", line.position, time,
              fmt::format("{}{}", is_credit ? '+' : '-', entry.amount), is_credit ? "from" : "to",
@@ -32,7 +30,7 @@ Expected<> run(const StatementOptions& options, Output& output) {
   output.json["transfers"] = nlohmann::ordered_json::array();
   for (const StatementLine& line : reply->lines) show(line, options.account, output);
   output.json["has_older"] = reply->has_older();
-  if (reply->has_older()) output.say("There are older entries: ask for more with --count.");
+  if (reply->has_older()) output.say("There are older entries: ask for more with --limit.");
   return {};
 }
 
@@ -41,7 +39,7 @@ Expected<> run(const StatementOptions& options, Output& output) {
 Action statement_command(CLI::App& command) {
   auto options = std::make_shared<StatementOptions>();
   add_number(command, "account,--account", options->account, "The account to read")->required();
-  add_number(command, "--count", options->count, "How many of its newest transfers to list")
+  add_number(command, "--limit,--count", options->count, "How many of its newest transfers to list")
       ->capture_default_str();
   options->add_to(command);
   return [options](Output& output) { return run(*options, output); };

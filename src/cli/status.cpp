@@ -2,7 +2,8 @@
 
 #include "cli/options.hpp"
 #include "cluster/plan.hpp"
-#include "cluster/survey.hpp"
+#include "cluster/releases.hpp"
+#include "cluster/survey_json.hpp"
 #include "host/disks.hpp"
 #include "os/clock.hpp"
 #include "os/process_lock.hpp"
@@ -28,6 +29,13 @@ Json or_null(const std::optional<Value>& value) {
   return value ? Json(*value) : Json();
 }
 
+Json describe(const std::optional<Release>& release) {
+  if (!release) return {};
+  return {{"name", release->name()},
+          {"oldest_version", release->versions.oldest},
+          {"newest_version", release->versions.newest}};
+}
+
 // Turns what the wardens say into JSON, which the table is then made from.
 class Describer {
  public:
@@ -38,13 +46,20 @@ class Describer {
 
   bool is_down() const { return one_machine_ && !supervisor_; }
 
-  Json cluster(const Survey& survey) const {
+  Json cluster(Survey survey) const {
+    const Diagnosis diagnosis = diagnose(survey.seats);
+    add_alarms(diagnosis, survey.seats);
     Json all{{"epoch", survey.epoch() ? Json(survey.epoch()->value) : Json()},
              {"leader", or_null(survey.leader())},
              {"journal_size", or_null(survey.journal_size())},
              {"rebuild_period_s", in_seconds(survey.seats[0].config.settings.period)},
-             {"supervisor_pid", or_null(supervisor_)}};
-    for (const SeatSurvey& one : survey.seats) all["seats"].push_back(seat(one));
+             {"supervisor_pid", or_null(supervisor_)},
+             {"ledger", describe_ledger(ledger_of(survey.seats))}};
+    all.update(describe_health(diagnosis));
+    for (const SeatSurvey& one : survey.seats) {
+      all["seats"].push_back(seat(one));
+      all["seats"].back().update(describe_health(diagnosis.seats[one.status.seat]));
+    }
     return all;
   }
 
@@ -71,14 +86,21 @@ class Describer {
                                               : window       ? Json(in_seconds(*window))
                                                              : Json("unbounded")},
                 {"rebuild", rebuild(seat)},
+                {"releases", release_names(seat)},
+                {"newest_version", or_null(newest_version_of(seat))},
+                {"warden_release", seat.answered ? describe(status.release) : Json()},
                 {"warden_pid", or_null(process_lock_holder(directory_.warden_home(status.seat) / "lock"))}});
     for (const char* list : {"kept", "vaults", "doors", "hosts", "alarms"}) all[list] = Json::array();
     for (const DiskStatus& kept : status.kept) all["kept"].push_back(disk(seat, kept));
     for (const DiskStatus& copy : status.vaults) all["vaults"].push_back(vault(seat, copy));
     for (const DoorStatus& one : status.doors) all["doors"].push_back(door(seat, one));
     for (const PoolHost& host : seat.config.settings.hosts) {
-      all["hosts"].push_back(
-          {{"host", host.name}, {"role", keelhold::name_of(host.role)}, {"agent_pid", agent_pid(host)}});
+      const std::size_t index = all["hosts"].size();
+      const bool reports = index < status.hosts.size() && status.hosts[index];
+      all["hosts"].push_back({{"host", host.name},
+                              {"role", keelhold::name_of(host.role)},
+                              {"agent_pid", agent_pid(host)},
+                              {"release", reports ? describe(status.hosts[index]->report.release) : Json()}});
     }
     for (const Alarm& alarm : status.alarms)
       all["alarms"].push_back({{"name", alarm.name}, {"detail", alarm.detail}});
@@ -110,6 +132,8 @@ class Describer {
                 {"bytes", report.bytes},
                 {"repaired", report.repaired},
                 {"scrubbed", report.scrubbed},
+                {"counted_below", report.counted_below},
+                {"has_checkpoint", report.has_checkpoint},
                 {"damaged", nodes(report.damaged)},
                 {"lost", nodes(report.lost)},
                 {"trouble", troubles.at(static_cast<std::size_t>(report.trouble))}});
@@ -124,7 +148,8 @@ class Describer {
                  to_string(host_of(seat, door.process).addresses_of(door.process.place.bay).door)},
                 {"serving", report.serving},
                 {"draining", door.draining},
-                {"callers", report.callers}});
+                {"callers", report.callers},
+                {"throttled_members", report.flooders}});
     return all;
   }
 
@@ -139,6 +164,7 @@ class Describer {
     Json all{{"incarnation", disk.incarnation.value},
              {"pid", is_alive(disk.pid) ? Json(disk.pid) : Json()},
              {"variant", disk.variant},
+             {"release", describe(disk.release)},
              {"layout", disk.layout != LayoutSeed{} ? Json(to_hex(disk.layout)) : Json()},
              {"program_sha256", disk.image != Digest{} ? Json(to_hex(disk.image)) : Json()},
              {"host", host.name},
@@ -210,6 +236,22 @@ std::string next_step(const Json& seat) {
                      text_of(rebuild["reason"]));
 }
 
+std::string margin_of(const Json& cluster) {
+  const int spare = cluster["spare_seats"];
+  if (spare < 0) return "too few seats are known to vote for payments to settle";
+  return fmt::format("{} more seat{} can be lost before payments stop{}", spare, spare == 1 ? "" : "s",
+                     cluster["spare_healthy_seats"] < 0 ? ", and they wait for a seat in trouble" : "");
+}
+
+std::string versions_of(const Json& cluster) {
+  const Json version = cluster["ledger"].is_null() ? Json() : cluster["ledger"]["version"];
+  // Null sorts below every number.
+  Json of_all = cluster["seats"][0]["newest_version"];
+  for (const Json& seat : cluster["seats"]) of_all = std::min(of_all, seat["newest_version"]);
+  return fmt::format("ledger version {}{}", text_of(version),
+                     of_all > version ? ", and every seat can run version " + text_of(of_all) : "");
+}
+
 void print_table(const Json& cluster, const Output& output) {
   // A silent warden may be keeping a disk of any age, so then the window is unknown. "unbounded" sorts
   // above every number.
@@ -218,12 +260,13 @@ void print_table(const Json& cluster, const Output& output) {
     const Json& own = seat["window_of_vulnerability_s"];
     window = own.is_null() || window.is_null() ? Json() : std::max(window, own);
   }
-  output.say("epoch {}, leader {}, {} journal entries, window of vulnerability {}\n",
-             text_of(cluster["epoch"]), text_of(cluster["leader"]), text_of(cluster["journal_size"]),
-             text_of(window));
-  static constexpr auto row = "{:<4} {:<11} {:<11} {:<8} {:<20} {:<8} {:<16} {:>6} {:>8} {:>5}  {:<20} {}";
-  output.say(row, "SEAT", "INCARNATION", "PHASE", "PID", "VARIANT", "PROGRAM", "HOST", "AGE", "REBUILDS",
-             "DOORS", "HISTORY", "NEXT REBUILD");
+  output.say("epoch {}, leader {}, {} journal entries, window of vulnerability {}", text_of(cluster["epoch"]),
+             text_of(cluster["leader"]), text_of(cluster["journal_size"]), text_of(window));
+  output.say("{}\n{}\n", margin_of(cluster), versions_of(cluster));
+  static constexpr auto row =
+      "{:<4} {:<11} {:<11} {:<8} {:<20} {:<8} {:<12} {:<16} {:>6} {:>8} {:>5}  {:<20} {}";
+  output.say(row, "SEAT", "INCARNATION", "PHASE", "PID", "VARIANT", "PROGRAM", "RELEASES", "HOST", "AGE",
+             "REBUILDS", "DOORS", "HISTORY", "NEXT REBUILD");
   for (const Json& seat : cluster["seats"]) {
     const std::string history =
         format_size(seat["history_bytes"]) + (seat["history_complete"] ? ", complete" : ", incomplete");
@@ -232,8 +275,8 @@ void print_table(const Json& cluster, const Output& output) {
                                   : text_of(seat["doors_serving"]) + "/" + text_of(seat["doors_wanted"]);
     output.say(row, text_of(seat["seat"]), text_of(seat["incarnation"]), text_of(seat.value("phase", Json())),
                text_of(seat["pid"]), text_of(seat["variant"]), text_of(seat["program_sha256"]).substr(0, 8),
-               text_of(seat["host"]), text_of(seat["age_s"]), text_of(seat["rebuilds"]), doors, history,
-               next_step(seat));
+               text_of(seat["releases"]), text_of(seat["host"]), text_of(seat["age_s"]),
+               text_of(seat["rebuilds"]), doors, history, next_step(seat));
   }
   for (const Json& seat : cluster["seats"]) {
     for (const Json& alarm : seat["alarms"]) {
@@ -241,6 +284,8 @@ void print_table(const Json& cluster, const Output& output) {
                  text_of(alarm["detail"]));
     }
   }
+  for (const Json& alarm : cluster["alarms"])
+    output.say("ALARM {}: {}", text_of(alarm["name"]), text_of(alarm["detail"]));
   for (const Json& proof : cluster["evidence"]) {
     output.say("EVIDENCE seat {}: incarnation {} voted for two blocks at height {}", text_of(proof["seat"]),
                text_of(proof["incarnation"]), text_of(proof["height"]));

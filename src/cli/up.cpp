@@ -40,14 +40,21 @@ Expected<> parse_flag(const char* flag, const std::optional<std::string>& text,
 }
 
 // Door processes cost CPU time, and a large cluster on one machine has none to spare.
-u16 doors_for(std::size_t seats) {
+u16 doors_for(std::size_t seats, std::size_t gateways) {
   constexpr std::size_t cores_per_seat = 4;
+  // Each has two connections. That leaves room for a lost seat's in a process that may open 20,000 files.
+  constexpr std::size_t gateways_per_door = 6000;
+  if (seats > 0 && gateways > seats * gateways_per_door)
+    return static_cast<u16>(
+        std::min((gateways - 1) / (seats * gateways_per_door) + 1, limits::lanes_per_seat / 2));
   return seats <= 7 || available_cores() >= cores_per_seat * seats ? default_doors : 0;
 }
 
 Expected<ClusterPlan> apply(const UpOptions& options, ClusterPlan plan) {
   plan.doors =
-      options.doors.value_or(plan.seats.empty() ? doors_for(options.replicas.value_or(4)) : plan.doors);
+      options.doors.value_or(plan.seats.empty() ? doors_for(options.replicas.value_or(4),
+                                                            options.gateways.value_or(plan.opening.gateways))
+                                                : plan.doors);
   if (plan.doors > limits::lanes_per_seat / 2)
     return failure("--doors: at most {}", limits::lanes_per_seat / 2);
   if (const std::size_t seats = options.replicas.value_or(4);

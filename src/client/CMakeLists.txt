@@ -1,3 +1,3 @@
 add_subdirectory(core)
 
-keelhold_layer(client USES keelhold_client_core keelhold_net ${sqlite_archive})
+keelhold_layer(client USES keelhold_client_core keelhold_net)

@@ -29,22 +29,17 @@ std::string format_reference(const Reference& reference) {
   return parse_reference(text) == reference ? text : to_hex(reference);
 }
 
-std::optional<TransferName> parse_transfer_name(std::string_view text) {
-  const std::size_t dash = text.find('-');
-  const auto id = parse_whole_number(text.substr(0, dash));
-  if (!id) return std::nullopt;
-  if (dash == std::string_view::npos) return TransferName{*id};
-  const Origin origin = parse_whole_number(text.substr(dash + 1)).value_or(0);
-  return origin != 0 ? std::optional(TransferName{*id, origin}) : std::nullopt;
+std::optional<ReturnCode> parse_return_code(std::string_view text) {
+  ReturnCode code{};
+  if (text.size() == code.size()) std::ranges::copy(text, code.begin());
+  return is_return_code(code) ? std::optional(code) : std::nullopt;
 }
 
-std::string name_of(const Transfer& transfer) {
-  return transfer.origin == 0 ? std::to_string(transfer.id)
-                              : fmt::format("{}-{}", transfer.id, transfer.origin);
-}
-
-std::string name_of(const TransferReply& reply) {
-  return reply.fate == Fate::decided ? std::to_string(reply.transfer.id) : name_of(reply.transfer);
+std::optional<AccountState> parse_account_state(std::string_view text) {
+  for (u8 number = 0; number <= static_cast<u8>(highest(AccountState{})); ++number) {
+    if (to_string(AccountState{number}) == text) return AccountState{number};
+  }
+  return std::nullopt;
 }
 
 std::optional<Time> parse_time(std::string_view text) {

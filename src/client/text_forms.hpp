@@ -1,6 +1,6 @@
 #pragma once
 
-// References, ids and times as people, the command line and JSON write them.
+// References, numbers and times as people, the command line and JSON write them.
 
 #include "client/core/replies.hpp"
 
@@ -11,17 +11,8 @@ std::optional<Reference> parse_reference(std::string_view text);
 // In the first of those forms that can hold it.
 std::string format_reference(const Reference& reference);
 
-// Until an id has its verdict, a copy of the outbox may give it to another payment. So until then it is one
-// word with its origin, as "17-8812". A bare id, whose origin is 0 here, means the ledger's entry.
-struct TransferName {
-  TransferId id = 0;
-  Origin origin = 0;
-};
-
-std::optional<TransferName> parse_transfer_name(std::string_view text);
-std::string name_of(const Transfer& transfer);
-// Bare if it has a verdict.
-std::string name_of(const TransferReply& reply);
+std::optional<ReturnCode> parse_return_code(std::string_view text);
+std::optional<AccountState> parse_account_state(std::string_view text);
 
 // "2027-01-04" or "2027-01-04T18:30:00Z", always UTC.
 std::optional<Time> parse_time(std::string_view text);

@@ -1,1 +1,1 @@
-keelhold_layer(cluster USES keelhold_host keelhold_warden_shell keelhold_history keelhold_ledger keelhold_disaster)
+keelhold_layer(cluster USES keelhold_host keelhold_warden_shell keelhold_history keelhold_ledger keelhold_disaster nlohmann_json::nlohmann_json)

@@ -1,6 +1,7 @@
 #include "cluster/deploy.hpp"
 
 #include "cluster/provision.hpp"
+#include "cluster/sites.hpp"
 #include "host/config.hpp"
 #include "ledger/preload.hpp"
 #include "os/clock.hpp"
@@ -193,6 +194,20 @@ Expected<> check_addresses(const std::vector<WardenConfig>& seats) {
       to_string(*twice));
 }
 
+// Debian's /etc/hosts gives a machine's own name the address 127.0.1.1.
+Expected<> check_reachable(const std::vector<WardenConfig>& seats) {
+  std::array<std::vector<Address>, 2> by_kind;
+  for (const WardenConfig& seat : seats) {
+    by_kind[seat.listen.ip.is_loopback()].push_back(seat.listen);
+    for (const AgentContact& agent : seat.agents)
+      by_kind[agent.address.ip.is_loopback()].push_back(agent.address);
+  }
+  const auto& [remote, local] = by_kind;
+  if (remote.empty() || local.empty()) return {};
+  return failure("{} is a loopback address, which {} cannot reach. If a host name gave it, see /etc/hosts",
+                 to_string(local.front()), ip_to_string(remote.front().ip));
+}
+
 Expected<> check_plan(const ClusterPlan& plan) {
   const Opening& opening = plan.opening;
   if (opening.accounts > limits::accounts)
@@ -205,7 +220,7 @@ Expected<> check_plan(const ClusterPlan& plan) {
   if (plan.doors > 0 && std::ranges::all_of(plan.seats, lacks_doors)) return failure("doors need door_hosts");
   const auto lacks_vault = [](const SeatPlan& seat) { return seat.vault_hosts.empty(); };
   if (std::ranges::any_of(plan.seats, lacks_vault)) return failure("every seat needs vault hosts");
-  return {};
+  return check_sites(plan.seats);
 }
 
 // The keys of the seats' machines, as the genesis file has them.
@@ -255,7 +270,7 @@ Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config,
   for (std::size_t index = 0; index < settings.hosts.size(); ++index) {
     const PoolHost& host = settings.hosts[index];
     const fs::path home = directory.host_home(host.name);
-    if (!fs::exists(home / "key")) continue;
+    if (!fs::exists(home / "key") || fs::exists(directory.agent_config(host.name))) continue;
     AgentConfig agent{host.name,
                       settings.seat,
                       host.role,
@@ -291,6 +306,7 @@ Expected<Motion> deploy(ClusterPlan plan, const std::optional<fs::path>& images,
   // As every machine will, so that a plan which they would refuse is never signed.
   const auto configs = configure_seats(*draft, plan, keys->console);
   KEELHOLD_TRY(configs);
+  KEELHOLD_TRY(check_reachable(*configs));
 
   KEELHOLD_ASSERT(images || ancestor != nullptr);
   const auto list = images

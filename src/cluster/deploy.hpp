@@ -23,7 +23,7 @@ Expected<Motion> deploy(ClusterPlan plan, const std::optional<std::filesystem::p
 Expected<std::vector<WardenConfig>> configure_seats(const Cluster& cluster, const ClusterPlan& plan,
                                                     const PublicKey& console);
 
-// Writes the seat's warden.toml, and the agent.toml of each of its hosts whose key is in `directory`.
+// Writes the seat's warden.toml, and any missing agent.toml of its hosts whose keys are in `directory`.
 Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config, const ClusterDirectory& directory);
 
 // Passes on to the wardens' configurations what may change in a plan. Turns are counted from now.

@@ -51,7 +51,12 @@ class ClusterDirectory {
 
   // A seat's vault hosts share its store, unless their configuration names another.
   Path stores() const { return root_ / "stores"; }
-  Path store(Seat seat) const { return stores() / fmt::format("seat{}", seat); }
+  // A bucket's file, if one was put there, and else a directory.
+  Path store(Seat seat) const {
+    Path bucket = stores() / fmt::format("seat{}.toml", seat);
+    std::error_code none;
+    return exists(bucket, none) ? bucket : bucket.replace_extension();
+  }
 
   // Only when all of the cluster is on one machine.
   Path logs() const { return root_ / "logs"; }

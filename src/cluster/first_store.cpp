@@ -2,19 +2,19 @@
 
 #include "history/file_store.hpp"
 #include "history/stored_history.hpp"
-#include "vault/shell/directory_store.hpp"
 
 namespace keelhold {
 
 FirstStores::FirstStores(TreeShape shape, const std::vector<std::filesystem::path>& stores,
                          std::size_t threads)
     : builder_(shape), threads_(threads) {
-  for (const std::filesystem::path& store : stores) stores_.push_back(directory_writer(store));
+  for (const std::filesystem::path& store : stores) stores_.push_back(open_store(store));
 }
 
 Expected<> FirstStores::write(const EncodedObject& object) const {
   for (const auto& store : stores_) {
-    if (const WriteResult result = store->create({object.id}, object.bytes); !result.is_stored())
+    KEELHOLD_TRY(store);
+    if (const WriteResult result = store->writer->create({object.id}, object.bytes); !result.is_stored())
       return failure("{}", result.cause);
   }
   return {};
@@ -66,6 +66,24 @@ Expected<> copy_recovered_segments(const OpenPages& pages, Files& recovered, Fir
     KEELHOLD_TRY(stores.add({number, roots[number], std::make_shared<const Bytes>(std::move(entries))}));
   }
   return stores.finish();
+}
+
+Expected<> add_recovered_objects(TreeShape shape, Files& recovered, FirstStores& stores) {
+  FileStore source(recovered);
+  StoredHistory history(shape, source);
+  const auto files = recovered.list();
+  KEELHOLD_TRY(files);
+  for (const std::string& file : *files) {
+    const auto name = object_in_file(file);
+    if (!name || name->id.kind > ObjectKind::page) continue;
+    if (history.check(name->id) != *name) return failure("{} is damaged: copy it here again", file);
+    auto bytes = recovered.open(file)
+                     .and_then([](const auto& opened) { return opened->size(); })
+                     .and_then([&](u64 size) { return source.read({*name}, 0, size); });
+    KEELHOLD_TRY(bytes);
+    KEELHOLD_TRY(stores.write({name->id, std::move(*bytes)}));
+  }
+  return {};
 }
 
 }  // namespace keelhold

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "history/store_builder.hpp"
+#include "host/open_store.hpp"
 
 namespace keelhold {
 
@@ -17,12 +18,13 @@ class FirstStores {
   // Every segment, in order. It must have its root.
   Expected<> add(const SealedSegment& segment);
   Expected<> finish() { return finish_all_but(0); }
+  // For an object that is packed already.
+  Expected<> write(const EncodedObject& object) const;
 
  private:
-  Expected<> write(const EncodedObject& object) const;
   Expected<> finish_all_but(std::size_t count);
 
-  std::vector<std::unique_ptr<StoreWriter>> stores_;
+  std::vector<Expected<OpenStore>> stores_;
   StoreBuilder builder_;
   std::size_t threads_;
   std::deque<std::future<Expected<EncodedObject>>> writes_;
@@ -31,5 +33,7 @@ class FirstStores {
 // Fills them from the folder that a recovery wrote, which is not trusted: nothing is stored unless the names
 // of its segments add up to `pages`, and each segment is checked against its name.
 Expected<> copy_recovered_segments(const OpenPages& pages, Files& recovered, FirstStores& stores);
+// For stores that have the earlier segments: adds each object of that folder, if it has the root in its name.
+Expected<> add_recovered_objects(TreeShape shape, Files& recovered, FirstStores& stores);
 
 }  // namespace keelhold

@@ -88,12 +88,13 @@ Expected<> join_upgraded(const Cluster& cluster, ClusterPlan plan, const std::se
 // What this machine's keys make it.
 struct Duties {
   std::vector<fs::path> homes;
-  std::vector<std::string> hosts;
+  std::vector<std::string> hosts;  // that get first disks
   std::set<Role> roles;
 };
 
 Expected<Duties> duties_of(const std::set<fs::path>& key_files, const Cluster& cluster,
-                           const std::vector<WardenConfig>& seats, const ClusterDirectory& directory) {
+                           const std::vector<WardenConfig>& seats, const ClusterDirectory& directory,
+                           bool replaces_hosts) {
   Duties duties;
   for (const fs::path& file : key_files) {
     const auto key = load_single_key(file).map(&SigningKey::public_key);
@@ -106,15 +107,20 @@ Expected<Duties> duties_of(const std::set<fs::path>& key_files, const Cluster& c
                   *key == warden_of(cluster, cluster.wardens().list, number).key;
       for (std::size_t index = 0; index < seat.agents.size(); ++index) {
         const PoolHost& host = seat.settings.hosts[index];
-        if (home != directory.host_home(host.name) || *key != seat.agents[index].key) continue;
+        const bool is_founder = *key == seat.agents[index].key;
+        if (home != directory.host_home(host.name) || !(is_founder || replaces_hosts)) continue;
+        if (is_founder && replaces_hosts)
+          return failure("{} is the lost host's own key: make a new one", file.string());
         is_named = true;
-        duties.hosts.push_back(host.name);
+        if (is_founder) duties.hosts.push_back(host.name);
         duties.roles.insert(host.role);
       }
     }
     if (!is_named) {
-      return failure("the operators have signed another key than {} for {}: tell them, and do not go on",
-                     to_hex(*key), home.filename().string());
+      return failure(
+          "the operators have signed another key than {} for {}: tell them, and do not go on. If this "
+          "machine takes a lost host's place, add --replacement",
+          to_hex(*key), home.filename().string());
     }
     duties.homes.push_back(home);
   }
@@ -126,7 +132,7 @@ Expected<Duties> duties_of(const std::set<fs::path>& key_files, const Cluster& c
 Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<fs::path>& key_files,
                                           const ClusterDirectory& handout,
                                           const std::optional<ClusterDirectory>& upgrade,
-                                          const ClusterDirectory& directory) {
+                                          const ClusterDirectory& directory, bool replaces_hosts) {
   auto wardens = load_warden_list(handout.root());
   KEELHOLD_TRY(wardens);
   const auto cluster = Cluster::from(motion.genesis, *wardens);
@@ -142,7 +148,7 @@ Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<f
   }
   const auto seats = configure_seats(*cluster, *plan, settings.console);
   KEELHOLD_TRY(seats);
-  const auto duties = duties_of(key_files, *cluster, *seats, directory);
+  const auto duties = duties_of(key_files, *cluster, *seats, directory, replaces_hosts);
   KEELHOLD_TRY(duties);
 
   const auto gateway_keys = load_gateway_keys(*cluster, handout);
@@ -157,6 +163,10 @@ Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<f
   for (const WardenConfig& seat : *seats) KEELHOLD_TRY(write_seat(*plan, seat, directory));
   if (!duties->hosts.empty() && !upgrade)
     KEELHOLD_TRY(provision(*cluster, *seats, directory, duties->hosts, handout.recovered()));
+  // systemd hands each home to its unit's user, and leaves the folders above as `make-key`'s umask made them.
+  for (const fs::path& folder : {directory.root(), directory.wardens(), directory.hosts()}) {
+    if (fs::exists(folder)) KEELHOLD_TRY(let_everyone_enter(folder));
+  }
   // Last, since nothing starts without it.
   KEELHOLD_TRY(store_file(directory.genesis(), encode(cluster->genesis()), Readers::everyone));
   return duties->homes;
@@ -166,7 +176,7 @@ Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<f
 
 Expected<std::vector<fs::path>> join(const Digest& cluster, const ClusterDirectory& handout,
                                      const ClusterDirectory& directory,
-                                     const std::optional<ClusterDirectory>& upgrade) {
+                                     const std::optional<ClusterDirectory>& upgrade, bool replaces_hosts) {
   const auto motion = load_founding(cluster, handout);
   KEELHOLD_TRY(motion);
   KEELHOLD_TRY(open_disk_files(directory.root()));  // makes it, and syncs its name
@@ -174,7 +184,7 @@ Expected<std::vector<fs::path>> join(const Digest& cluster, const ClusterDirecto
   const auto key_files = only_keys_among(before, directory);
   KEELHOLD_TRY(key_files);
   const bool had_stores = fs::exists(fs::symlink_status(directory.stores()));
-  auto homes = write_all(*motion, *key_files, handout, upgrade, directory);
+  auto homes = write_all(*motion, *key_files, handout, upgrade, directory, replaces_hosts);
   if (homes) return homes;
   // Stores that were there have gained only objects of the signed journal.
   if (!had_stores) fs::remove_all(directory.stores());

@@ -13,9 +13,11 @@ namespace keelhold {
 // tools. Returns those wardens' and hosts' homes. After a failure it again holds only its keys.
 //
 // A cluster that 607c68a6 founded also needs the directory with its signed `upgrade` motion. Such a machine
-// gets no first disks, and its seat is rebuilt from the others.
+// gets no first disks, and its seat is rebuilt from the others. So it is with `replaces_hosts`, where the
+// keys are new ones, under the names of lost hosts. They count once the seat's warden is given them.
 Expected<std::vector<std::filesystem::path>> join(const Digest& cluster, const ClusterDirectory& handout,
                                                   const ClusterDirectory& directory,
-                                                  const std::optional<ClusterDirectory>& upgrade = {});
+                                                  const std::optional<ClusterDirectory>& upgrade,
+                                                  bool replaces_hosts);
 
 }  // namespace keelhold

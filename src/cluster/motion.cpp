@@ -16,6 +16,8 @@ constexpr std::size_t max_motion_bytes = 4 * mib;
 Digest subject_of(const Motion& motion) {
   return std::visit(Overloaded{[&](const Founding& /*founding*/) { return motion.approval().subject(); },
                                [&](const Upgrade& /*upgrade*/) { return motion.approval().subject(); },
+                               [](const NumberedMotion& order) { return order.command().digest(); },
+                               [](const StopMotion& stop) { return digest_of(stop.command()); },
                                [](const auto& kind) { return digest_of(kind); }},
                     motion.matter);
 }
@@ -32,7 +34,9 @@ bool carries_on(const Genesis& genesis, const Cluster& known) {
   // The findings are read with the new cluster's f, so that must be the f by which they were made.
   if (genesis.seats.size() != known.seats()) return false;
   return genesis.descent && genesis.descent->parent == known.id() &&
-         genesis.descent->origin == known.ledger_id() && have_same_operators(genesis, known.genesis()) &&
+         genesis.descent->origin == known.ledger_id() &&
+         genesis.operator_threshold == known.genesis().operator_threshold &&
+         keeps_enough_operators(genesis.operators, known.genesis()) &&
          lasting(genesis) == lasting(known.genesis());
 }
 
@@ -42,19 +46,33 @@ Digest Founding::salt() const {
   return Approval{images, {}, digest_of(settings)}.subject();
 }
 
-OperatorOrder order_to_spend(u64 serial) {
+NumberedMotion order_to_spend(u64 serial) {
   return {serial, OpenAccounts{}};
 }
 
-bool only_spends_serial(const OperatorOrder& order) {
+bool only_spends_serial(const NumberedMotion& order) {
   return encode(order) == encode(order_to_spend(order.serial));
+}
+
+bool keeps_enough_operators(const std::vector<PublicKey>& operators, const Genesis& known) {
+  const auto is_kept = [&](const PublicKey& key) { return std::ranges::count(operators, key) > 0; };
+  return std::ranges::count_if(known.operators, is_kept) >= known.operator_threshold;
+}
+
+std::size_t Motion::missing(const Cluster* known) const {
+  const auto counts = [&](const OperatorSignature& signature) {
+    return known == nullptr ||
+           std::ranges::count(known->genesis().operators, genesis.operators.at(signature.index)) > 0;
+  };
+  return genesis.operator_threshold -
+         std::min<std::size_t>(std::ranges::count_if(signatures, counts), genesis.operator_threshold);
 }
 
 Expected<> check_concerns(const Motion& motion, const Cluster& known, const fs::path& directory) {
   const Genesis& moved = motion.genesis;
   if (digest_of(moved) == known.id()) return {};
   if (std::holds_alternative<FoundingWithdrawal>(motion.matter) &&
-      have_same_operators(moved, known.genesis()))
+      (have_same_operators(moved, known.genesis()) || carries_on(moved, known)))
     return {};
   // Signatures on any other kind of motion must not pass for the operators' word on a new genesis file.
   if (motion.is_founding() && carries_on(moved, known))
@@ -104,8 +122,10 @@ Expected<Motion> decode_motion(ByteView bytes) {
 }
 
 Expected<Motion> load_motion(const fs::path& file) {
-  const auto text = load_text(file, max_motion_bytes);
-  KEELHOLD_TRY(text);
+  const auto contents = load_file(file, max_motion_bytes);
+  KEELHOLD_TRY(contents);
+  const auto text = as_text(*contents);
+  if (!text) return failure("{} is not a motion, since it {}", file.string(), text.error().message);
   const auto digits = digits_after(prefix, *text);
   if (!digits) {
     return failure(

@@ -41,12 +41,28 @@ struct Upgrade {
   ImageList images;
 };
 
-using Matter = std::variant<OperatorOrder, ImageList, WardenList, FoundingWithdrawal, Founding, Upgrade>;
+// An operators' order. Its action is decoded, so nobody signs one that cannot be shown.
+struct NumberedMotion {
+  u64 serial = 0;
+  NumberedAction action;
+
+  NumberedCommand command() const { return numbered_command(serial, action); }
+};
+
+// A stop order. It has no serial, so it can be signed long before it is needed.
+struct StopMotion {
+  StopAction action;
+
+  StopCommand command() const { return stop_command(action); }
+};
+
+using Matter =
+    std::variant<NumberedMotion, ImageList, WardenList, FoundingWithdrawal, Founding, Upgrade, StopMotion>;
 
 // An order that changes nothing, and so only keeps every other order from having its serial. The ledger
 // journals it as an invalid opening of no accounts.
-OperatorOrder order_to_spend(u64 serial);
-bool only_spends_serial(const OperatorOrder& order);
+NumberedMotion order_to_spend(u64 serial);
+bool only_spends_serial(const NumberedMotion& order);
 
 struct Motion {
   Genesis genesis;
@@ -55,9 +71,8 @@ struct Motion {
 
   // Only for one that load_motion() returned, or that was made from a Cluster.
   Cluster cluster() const { return Cluster::from(genesis).value(); }
-  std::size_t missing() const {
-    return genesis.operator_threshold - std::min<std::size_t>(signatures.size(), genesis.operator_threshold);
-  }
+  // To a reader who knows a cluster, only the keys that its genesis file has too count.
+  std::size_t missing(const Cluster* known = nullptr) const;
 
   bool is_founding() const { return std::holds_alternative<Founding>(matter); }
   // Only of a founding, an upgrade, or a list of images.
@@ -66,8 +81,12 @@ struct Motion {
 };
 
 // Fails unless the motion is for `known`, the cluster in `directory`; or founds a recovery of its ledger that
-// has not been withdrawn; or withdraws a founding under the same operators.
+// has not been withdrawn; or withdraws such a founding, or any under the same operators. A recovery may
+// name other operators, so it counts only once Motion::missing(&known) is 0.
 Expected<> check_concerns(const Motion& motion, const Cluster& known, const std::filesystem::path& directory);
+
+// Whether so many of `known`'s operators are among these that they can sign.
+bool keeps_enough_operators(const std::vector<PublicKey>& operators, const Genesis& known);
 
 // Refuses what is malformed. Every signature in what it returns is good.
 Expected<Motion> decode_motion(ByteView bytes);

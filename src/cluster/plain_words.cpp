@@ -45,22 +45,34 @@ std::string words_for(const Address& address) {
   return to_string(address);
 }
 
+std::string words_for(const Reference& reference) {
+  const bool is_text = std::ranges::all_of(reference, [](u8 byte) { return byte <= '~'; });
+  const std::string text(reference.begin(), std::ranges::find(reference, 0));
+  return is_text ? fmt::format("{} ({:?})", to_hex(reference), text) : to_hex(reference);
+}
+
 std::string words_for(const OpenAccounts& open) {
   const auto& [institution, count, reference] = open;
   return fmt::format("Open {} empty accounts for institution {}, under reference {}.", count, institution,
-                     to_hex(reference));
+                     words_for(reference));
 }
 
 std::string words_for(const FundAccount& fund) {
   const auto& [account, amount, reference] = fund;
   return fmt::format("CREATE {} minor units of money in account {}, under reference {}.", amount, account,
-                     to_hex(reference));
+                     words_for(reference));
 }
 
 std::string words_for(const AdmitGateway& admit) {
   const auto& [gateway, institution, key] = admit;
   return fmt::format("Let the holder of key {} spend from every account of institution {}, as gateway {}.",
                      to_hex(key), institution, gateway);
+}
+
+std::string words_for(const ReadmitGateway& again) {
+  const auto& [admission, stop] = again;
+  return fmt::format("{} This OVERRIDES its stop order at journal position {}, and no later one.",
+                     words_for(admission), stop);
 }
 
 std::string words_for(const RevokeGateway& revoke) {
@@ -76,7 +88,75 @@ std::string words_for(const SetTime& set) {
       words_for(not_before));
 }
 
-Lines describe(const OperatorOrder& order) {
+std::string words_for(const AddMember& add) {
+  const auto& [member] = add;
+  return fmt::format("Make institution {} a member, with NO net debit cap.", member);
+}
+
+std::string words_for(const SetLimits& set) {
+  const auto& [member, changes] = set;
+  const auto& [net_debit_cap, max_accounts, max_holds, max_returns] = changes;
+  const auto number_or = [](std::optional<u64> number, const char* absent) {
+    return number ? std::to_string(*number) : absent;
+  };
+  return fmt::format("Set the limits of institution {}: net debit cap {}, accounts {}, holds {}, returns {}.",
+                     member, net_debit_cap ? number_or(*net_debit_cap, "NONE") : "unchanged",
+                     number_or(max_accounts, "unchanged"), number_or(max_holds, "unchanged"),
+                     number_or(max_returns, "unchanged"));
+}
+
+std::string words_for(const DefundAccount& defund) {
+  const auto& [account, amount, reference] = defund;
+  return fmt::format("DESTROY {} minor units of money in account {}, under reference {}.", amount, account,
+                     words_for(reference));
+}
+
+std::string words_for(const ResumeMember& resume) {
+  const auto& [member, suspension] = resume;
+  if (suspension == no_position)
+    return fmt::format("WITHDRAW every unused stop order against institution {}. It lifts no suspension.",
+                       member);
+  return fmt::format("Let institution {} pay again, by lifting its suspension at journal position {}.",
+                     member, suspension);
+}
+
+std::string words_for(const SettleWindow& settle) {
+  const auto& [window, reference] = settle;
+  return fmt::format(
+      "Record that window {} is SETTLED, under reference {}. Its debts no longer count against any cap.",
+      window, words_for(reference));
+}
+
+std::string words_for(const RaiseVersion& raise) {
+  const auto& [version] = raise;
+  return fmt::format("Raise the ledger to version {}, for good. Every replica that cannot run it STOPS.",
+                     version);
+}
+
+std::string words_for(const SuspendMember& suspend) {
+  const auto& [member, resumptions] = suspend;
+  return fmt::format(
+      "SUSPEND institution {}, so that it can neither pay nor be paid. This is good until it is next "
+      "resumed, "
+      "which it has been {} times.",
+      member, resumptions);
+}
+
+std::string words_for(const StopGateway& stop) {
+  const auto& [gateway, admissions] = stop;
+  return fmt::format(
+      "SHUT gateway {} OUT. This is good until it is next admitted, and names its admission {}.", gateway,
+      admissions);
+}
+
+Lines describe(const StopMotion& stop) {
+  const auto& [action] = stop;
+  return {std::visit([](const auto& kind) { return words_for(kind); }, action),
+          "It is a stop order, and has no number. Whoever has it and the clerk's key, or an operator's, can "
+          "carry it out at ANY time."};
+}
+
+Lines describe(const NumberedMotion& order) {
   const auto& [serial, action] = order;
   if (only_spends_serial(order))
     return {
@@ -218,7 +298,9 @@ Lines describe(const Descent& descent, std::size_t seats) {
   add(lines, "  Its balances, keys and ids have digest {}: compare that with your own `recover --examine`.",
       to_hex(ledger));
   add(lines, "  Replicas' logs of {} of {} seats survived: {}.", survivors.size(), seats, survivors);
-  for (const auto& [seat, kind] : flaws) add(lines, "  NOT intact: {}.", to_string(LogFlaw{seat, kind}));
+  for (const auto& [seat, kind] : flaws)
+    add(lines, "  NOT {}: {}.", kind == LogFlaw::Kind::unwitnessed ? "checked" : "intact",
+        to_string(LogFlaw{seat, kind}));
   add(lines, "  Proved: the first {} entries, on which {} seats agree.", proved_size, f + 1);
   if (trusted)
     add(lines, "  Seat {} is TRUSTED: it is believed without proof, and overrules the others.", *trusted);
@@ -236,11 +318,11 @@ Lines describe(const Descent& descent, std::size_t seats) {
   }
   // To trust one seat is to overrule any other that is ahead of it.
   const std::vector<Seat> intact = trusted ? std::vector<Seat>{} : intact_logs(survivors, flaws);
-  if (intact.size() > 2 * f) {
+  if (const std::vector<Seat> witnessed = witnessed_logs(intact, flaws); witnessed.size() > 2 * f) {
     add(lines,
         "  Complete: unless more than {} of seats {} were broken into or rolled back, every saved transfer "
         "is here.",
-        f, intact);
+        f, witnessed);
     return lines;
   }
   add(lines,
@@ -248,6 +330,9 @@ Lines describe(const Descent& descent, std::size_t seats) {
       "Have "
       "gateways compare their records, and repeat the last revocations.",
       proved_size);
+  if (journal_size > proved_size)
+    add(lines,
+        "  Any void_ids entries at the end are the recovery's own, so that no lost id is given out again.");
   if (intact.size() > f) {
     add(lines,
         "  If {} of the logs of seats {} are honest and were in use to the end, every saved transfer is "
@@ -299,11 +384,23 @@ Lines describe(const Motion& motion, const Cluster* known) {
     add(lines, "The motion brings this genesis file, which is not known to be your own (see --dir):");
     for (const std::string& line : describe(cluster)) add(lines, "  {}", line);
   }
+  if (known != nullptr && known->genesis().operators != genesis.operators) {
+    add(lines, "It CHANGES THE OPERATORS. Only signatures by keys that stay count towards that.");
+    for (const PublicKey& key : known->genesis().operators) {
+      if (std::ranges::count(genesis.operators, key) == 0)
+        add(lines, "  Key {} is no operator's any more.", to_hex(key));
+    }
+    for (const PublicKey& key : genesis.operators) {
+      if (std::ranges::count(known->genesis().operators, key) == 0)
+        add(lines, "  Key {} is a new operator's.", to_hex(key));
+    }
+  }
   std::vector<u16> signers;
   signers.reserve(signatures.size());
   for (const OperatorSignature& signature : signatures) signers.push_back(signature.index);
   add(lines, "Signed by operators {}: {}.", signers,
-      motion.missing() == 0 ? "that is enough" : fmt::format("{} more must sign", motion.missing()));
+      motion.missing(known) == 0 ? "that is enough"
+                                 : fmt::format("{} more must sign", motion.missing(known)));
   return lines;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "cluster/host_names.hpp"
 #include "os/cluster_files.hpp"
 #include "os/random.hpp"
 #include "os/units.hpp"
@@ -81,9 +82,11 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   plan.kill_first = table->flag("kill_first", false);
   if (table->has("operator_keys")) read_keys(*table, plan);
   for (ConfigTable& seat : table->tables("seat")) {
+    const auto hosts = [&](const char* key) { return seat.addresses(key, resolve_address); };
     plan.seats.push_back(
-        {seat.address("warden"), seat.addresses("replica_hosts"), seat.addresses("vault_hosts")});
-    if (seat.has("door_hosts")) plan.seats.back().door_hosts = seat.addresses("door_hosts");
+        {seat.address("warden", resolve_address), hosts("replica_hosts"), hosts("vault_hosts")});
+    if (seat.has("door_hosts")) plan.seats.back().door_hosts = hosts("door_hosts");
+    if (seat.has("site")) plan.seats.back().site = seat.text("site");
     if (plan.keys) plan.keys->seats.push_back(read_keys(seat, plan.seats.back()));
     if (!plan.keys && seat.has("warden_key")) {
       return failure("{} names some keys, so it must name all: add operator_keys", file.string());
@@ -131,6 +134,7 @@ std::string to_toml(const ClusterPlan& plan) {
   write("kill_first", plan.kill_first);
   for (const SeatPlan& seat : plan.seats) {
     text += fmt::format("\n[[seat]]\nwarden = \"{}\"\n", to_string(seat.warden));
+    if (!seat.site.empty()) write("site", fmt::format("{:?}", seat.site));
     write("replica_hosts", texts_of(seat.replica_hosts));
     write("vault_hosts", texts_of(seat.vault_hosts));
     if (!seat.door_hosts.empty()) write("door_hosts", texts_of(seat.door_hosts));
@@ -152,7 +156,7 @@ Expected<std::vector<SeatPlan>> loopback_seats(std::size_t seats, bool has_doors
   // 127.x.y.0, keeping clear of 127.0.*, where other services listen.
   const auto block = static_cast<u32>(0x100 + random_u64() % 0xfe00);
   Address last{(127U << 24) | (block << 8), static_cast<u16>(lowest_port + random_u64() % port_choices)};
-  const auto next = [&] { return Address{++last.ip, last.port}; };
+  const auto next = [&] { return last = {last.ip.v4() + 1, last.port}; };
   std::vector<SeatPlan> all(seats);
   for (SeatPlan& seat : all) {
     seat.warden = next();

@@ -13,6 +13,7 @@ struct SeatPlan {
   std::vector<Address> replica_hosts;
   std::vector<Address> vault_hosts;
   std::vector<Address> door_hosts;
+  std::string site;  // may be empty
 };
 
 struct SeatKeys {
@@ -69,6 +70,7 @@ struct ClusterPlan {
   bool kill_first = false;
 };
 
+// Host names are looked up now, and only their addresses are kept.
 Expected<ClusterPlan> load_plan(const std::filesystem::path& file);
 // Leaves the keys out: the founding motion has them. The operators sign this text, and each machine makes its
 // configuration from it, so a setting that is missing here reaches no machine.

@@ -9,6 +9,7 @@
 #include "cluster/first_store.hpp"
 #include "host/config.hpp"
 #include "host/disks.hpp"
+#include "host/open_store.hpp"
 #include "ledger/preload.hpp"
 #include "os/cluster_files.hpp"
 #include "os/disk_files.hpp"
@@ -16,6 +17,7 @@
 #include "os/units.hpp"
 #include "storage/checkpoint_file.hpp"
 #include "storage/first_disk.hpp"
+#include "vault/shell/bucket_config.hpp"
 #include "warden/shell/office.hpp"
 #include "witness/shell/run.hpp"
 #include "witness/witness.hpp"
@@ -72,9 +74,7 @@ Expected<> add_host(const WardenSettings& settings, HostId host, const fs::path&
   if (segments == 0 || host != settings.first_vault_host()) return {};
   const auto agent = load_agent_config(home / "agent.toml");
   KEELHOLD_TRY(agent);
-  std::error_code error;
-  fs::create_directories(agent->store, error);
-  if (error) return failure("cannot make the store {}: {}", agent->store.string(), error.message());
+  KEELHOLD_TRY(prepare_store(agent->store));
   disks.stores.push_back(agent->store);
   ++disks.count;
   return {};
@@ -84,6 +84,7 @@ Expected<> add_host(const WardenSettings& settings, HostId host, const fs::path&
 Expected<> check_room(const Cluster& cluster, const std::vector<fs::path>& stores) {
   std::map<dev_t, u64> needed;
   for (const fs::path& store : stores) {
+    if (is_bucket_file(store)) continue;
     struct stat about{};
     if (::stat(store.c_str(), &about) != 0) return system_failure("cannot look at", store.string());
     const u64 bytes = needed[about.st_dev] += cluster.first_entries() * stored_entry_bytes;
@@ -126,7 +127,10 @@ Expected<> write_recovered_disks(const Cluster& cluster, const fs::path& source,
   KEELHOLD_TRY(ledger);
   if (!disks.stores.empty()) {
     FirstStores stores(TreeShape(cluster), disks.stores, threads_to_use());
-    if (const auto copied = copy_recovered_segments(ledger->journal().pages(), **files, stores); !copied)
+    if (const auto copied = fs::exists(source / stores_kept_mark)
+                                ? add_recovered_objects(TreeShape(cluster), **files, stores)
+                                : copy_recovered_segments(ledger->journal().pages(), **files, stores);
+        !copied)
       return in_context(source.string(), copied.error());
   }
   for (const auto& [seat, disk] : disks.replicas)
@@ -198,7 +202,7 @@ Expected<std::size_t> provision(const Cluster& cluster, const std::vector<Warden
   for (const std::string& name : hosts) {
     if (std::ranges::count(chosen, name) == 0) return failure("the cluster has no host named {}", name);
   }
-  KEELHOLD_TRY(check_room(cluster, disks.stores));
+  if (!fs::exists(recovered / stores_kept_mark)) KEELHOLD_TRY(check_room(cluster, disks.stores));
   KEELHOLD_TRY(cluster.genesis().descent ? write_recovered_disks(cluster, recovered, disks)
                                          : write_disks(cluster, directory, disks));
   for (const auto& [seat, home] : disks.witnesses) {

@@ -4,6 +4,9 @@
 
 namespace keelhold {
 
+// In the folder that a recovery writes: it has only the latest segments, and the old stores have the rest.
+inline constexpr const char* stores_kept_mark = "stores-kept";
+
 // The sealed segments that a cluster starts with: invented, or recovered.
 SegmentNumber first_segments(const Cluster& cluster);
 

@@ -3,292 +3,29 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <fstream>
-
-#include "cluster/data_folders.hpp"
 #include "cluster/provision.hpp"
 #include "cluster/signs_of_life.hpp"
-#include "disaster/passed_over.hpp"
-#include "disaster/salvage.hpp"
 #include "history/file_store.hpp"
 #include "history/store_builder.hpp"
-#include "host/config.hpp"
 #include "os/cluster_files.hpp"
 #include "os/descriptor.hpp"
 #include "os/disk_files.hpp"
 #include "os/process_lock.hpp"
-#include "vault/shell/directory_store.hpp"
-#include "warden/shell/office.hpp"
 
 namespace keelhold {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int deepest_disk = 4;
-constexpr std::size_t most_folders = 512;  // under one directory that the operators name
-
-struct OpenDisks {
-  std::vector<std::unique_ptr<Files>> files;
-  std::vector<std::unique_ptr<StoreReader>> stores;
-  std::vector<SurvivingDisk> disks;
-  std::size_t limit = 0;
-};
-
-// Links are not followed, so that one seat's disk cannot pass another's off as its own.
-Expected<> open_disks_under(Seat seat, const fs::path& folder, int depth, OpenDisks& open) {
-  if (open.disks.size() >= open.limit) {
-    return failure("seat {0} has too many folders: name its disks one by one, or add --ignore-seat {0}",
-                   seat);
-  }
-  auto files = open_disk_files(folder);
-  KEELHOLD_TRY(files);
-  open.disks.push_back({seat, open.files.emplace_back(std::move(*files)).get()});
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-    if (depth < deepest_disk && !entry.is_symlink() && entry.is_directory())
-      KEELHOLD_TRY(open_disks_under(seat, entry.path(), depth + 1, open));
-  }
-  return {};
-}
-
-Expected<> open_store(Seat seat, const fs::path& folder, OpenDisks& open) {
-  const auto is_foreign = [](const fs::path& entry) { return entry.filename() != "lost+found"; };
-  const auto has = [&](ObjectKind kind) { return fs::exists(folder / name_of(kind)); };
-  if (!has(ObjectKind::segment) && !has(ObjectKind::page) &&
-      std::ranges::any_of(fs::directory_iterator(folder), is_foreign))
-    return failure("--store: {} is not a store: name the directory that has `segment` in it",
-                   folder.string());
-  open.disks.push_back(
-      {seat, nullptr, Role::vault, open.stores.emplace_back(directory_reader(folder)).get()});
-  return {};
-}
-
-bool lies_within(const fs::path& folder, const fs::path& outer) {
-  const auto text = [](const fs::path& path) {
-    return (fs::weakly_canonical(fs::absolute(path)) / "").native();
-  };
-  return text(folder).starts_with(text(outer));
-}
-
-// Whether open_disks_under() gets from `top` to `folder`, which is canonical.
-bool is_searched_from(const fs::path& top, const fs::path& folder) {
-  std::error_code error;
-  const fs::path below = folder.lexically_relative(fs::canonical(top, error));
-  return !error && *below.begin() != ".." && std::distance(below.begin(), below.end()) <= deepest_disk;
-}
-
-Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
-  if (survivors.directories.empty())
-    return failure("there are no disks to recover from: name them with --survivor SEAT=DIR");
-  if (survivors.trusted && !survivors.directories.contains(*survivors.trusted)) {
-    return failure("--trust-seat: seat {} is not among the survivors", *survivors.trusted);
-  }
-  for (const Seat seat : survivors.accepted_locks) {
-    if (!survivors.directories.contains(seat))
-      return failure("--accept-locks: seat {} is not among the survivors", seat);
-  }
-  for (const auto& [seat, directory] : survivors.directories) {
-    const fs::path& folder = directory.path;
-    if (seat >= cluster.seats())
-      return failure("--survivor: there is no seat {}: they are 0 to {}", seat, cluster.seats() - 1);
-    if (!fs::is_directory(folder)) return failure("--survivor: {} is not a directory", folder.string());
-    for (const auto& [other, outer] : survivors.directories) {
-      const bool is_within =
-          (fs::canonical(folder) / "").native().starts_with((fs::weakly_canonical(outer.path) / "").native());
-      if (other != seat && is_within)
-        return failure("--survivor: {} is given for both seat {} and seat {}", folder.string(), seat, other);
-      // It would be read in both roles, and a store would count as a replica's after all.
-      if (outer.role != directory.role && is_within) {
-        return failure("{} is given as both a replica's disks and a store: name them apart", folder.string());
-      }
-    }
-  }
-  return {};
-}
-
-Expected<OpenDisks> open_disks(const Survivors& survivors) {
-  OpenDisks open;
-  for (const auto& [seat, directory] : survivors.directories) {
-    open.limit = open.disks.size() + most_folders;
-    KEELHOLD_TRY(directory.role == Role::vault ? open_store(seat, directory.path, open)
-                                               : open_disks_under(seat, directory.path, 0, open));
-  }
-  return open;
-}
-
-// Whether the cluster was recovered, and has never run from this directory. A warden renames its key before
-// it does anything else, and an agent takes its lock. But it may have run from a copy, as one on many
-// machines always does.
-bool is_unstarted(const Cluster& cluster, const ClusterDirectory& directory) {
-  if (!cluster.genesis().descent) return false;
-  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
-    const auto key = load_key(directory.warden_home(seat) / unused_key_name);
-    if (!key || key->public_key() != cluster.genesis().seats[seat].warden) return false;
-  }
-  if (const auto plan = load_plan(directory.plan()); !plan || !plan->one_machine) return false;
-  std::error_code none;
-  return std::ranges::none_of(fs::directory_iterator(directory.hosts(), none),
-                              [](const fs::path& home) { return fs::exists(home / "lock"); });
-}
-
-// Whether all of the directory's own disks are there, and hold only what the recovery put on them.
-bool has_fresh_disks(const Cluster& cluster, const ClusterDirectory& directory) {
-  const auto open = survivors_in(directory).and_then(open_disks);
-  if (!open) return false;
-  const auto remains = read_remains(cluster, open->disks);
-  const auto is_later = [&genesis = cluster.genesis()](const Remains::HeldSegments& held) {
-    return held.range.end > genesis.descent->journal_size >> genesis.segment_bits;
-  };
-  return remains && remains->flaws.empty() && blank_logs(*remains).size() == cluster.seats() &&
-         std::ranges::none_of(remains->segments, is_later);
-}
-
-// The seat and the role for which survivors_in() reads the host with that name.
-std::optional<std::pair<Seat, Role>> owner_of(const Cluster& cluster, std::string_view host) {
-  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
-    for (const Role role : {Role::replica, Role::vault}) {
-      if (host.starts_with(fmt::format("seat{}-{}", seat, name_of(role)))) return std::pair(seat, role);
-    }
-  }
-  return std::nullopt;
-}
-
-// A recovery in place replaces these disks, and a copy of the directory has them under another name.
-std::optional<fs::path> among_hosts(const Cluster& cluster, const ClusterDirectory& directory,
-                                    const fs::path& folder) {
-  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
-    if (lies_within(folder, directory.store(seat)))
-      return directory.store(seat).lexically_relative(directory.root());
-  }
-  const fs::path path = fs::weakly_canonical(fs::absolute(folder)).lexically_relative(directory.hosts());
-  // Only what has_fresh_disks() reads. Rescued disks may have been put anywhere else in there.
-  if (path.empty() || !owner_of(cluster, path.begin()->string())) return std::nullopt;
-  const auto below = std::next(path.begin());
-  if (below != path.end() && !below->empty()) return *below == "disks" ? std::optional(path) : std::nullopt;
-  std::error_code none;
-  const bool has_more = std::ranges::any_of(fs::directory_iterator(folder, none), [](const fs::path& entry) {
-    return entry.filename() != "disks" && fs::is_directory(entry);
-  });
-  return has_more ? std::nullopt : std::optional(path);
-}
-
-// Each file's name, size and first bytes, which in a log name its cluster. Other disks may later be mounted
-// in the same place.
-void describe_files(const fs::path& folder, std::multiset<std::string>& lines) {
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied, error);
-       !error && entry != fs::end(entry); entry.increment(error)) {
-    if (entry.depth() >= deepest_disk) entry.disable_recursion_pending();
-    std::error_code ignored;
-    if (!fs::is_regular_file(entry->symlink_status(ignored))) continue;
-    std::string head(4 * kib, '\0');
-    std::ifstream(entry->path(), std::ios::binary).read(head.data(), std::ssize(head));
-    lines.insert(fmt::format("{} {} {}", entry->path().string(), entry->file_size(ignored),
-                             to_hex(sha256({bytes_of(head)}))));
-  }
-}
-
-// Tells one set of survivors from another, in whatever order they are named.
-Bytes fingerprint(const Cluster& cluster, const ClusterDirectory& directory, const Survivors& survivors) {
-  std::multiset<std::string> lines;
-  for (const auto& [seat, given] : survivors.directories) {
-    const auto own = among_hosts(cluster, directory, given.path);
-    const fs::path path = own.value_or(fs::weakly_canonical(fs::absolute(given.path))) / "";
-    lines.insert(fmt::format("{} {} {}", seat, name_of(given.role), path.string()));
-    if (!own) describe_files(path, lines);
-  }
-  std::string text;
-  for (const std::string& line : lines) text += line + '\n';
-  return encode(sha256({bytes_of(text)}));
-}
-
-// Holds the fingerprint of what a recovery in place was given.
-fs::path fingerprint_file(const ClusterDirectory& directory) {
-  return directory.recovered() / "survivors";
-}
-
-// Named disks take the place of the directory's own, which may be a backup's and then must not count as
-// survivors. Only the operators know which they are, so nothing on them is given up until they have said.
-Expected<> check_none_passed_over(const Cluster& cluster, const ClusterDirectory& lost,
-                                  const Survivors& survivors, const OpenDisks& open) {
-  auto own = survivors_in(lost);
-  KEELHOLD_TRY(own);
-  std::erase_if(own->directories, [&](const auto& host) {
-    const auto has_it = [&](const auto& given) {
-      return given.first == host.first && given.second.role == host.second.role &&
-             lies_within(host.second.path, given.second.path);
-    };
-    return survivors.ignored.contains(host.first) || std::ranges::any_of(survivors.directories, has_it);
-  });
-  if (own->directories.empty()) return {};
-  const auto named = read_remains(cluster, open.disks);
-  KEELHOLD_TRY(named);
-  ChosenDisks chosen(cluster, *named, survivors.trusted,
-                     {survivors.accepted_locks, survivors.leave_out_unconfirmed});
-  std::set<std::string> flags;
-  for (const auto& [seat, host] : own->directories) {
-    const auto disks = open_disks({.directories = {{seat, host}}});
-    const auto remains =
-        disks.and_then([&](const OpenDisks& its) { return read_remains(cluster, its.disks); });
-    if (!remains) {
-      return failure(
-          "{} is not named, and may hold more. Move its host out of {}, and name those of its disks that "
-          "count ({})",
-          host.path.string(), lost.hosts().string(), remains.error().message);
-    }
-    if (chosen.lack_part_of(seat, *remains)) {
-      flags.insert(fmt::format(" --{} {}={}", host.role == Role::vault ? "store" : "survivor", seat,
-                               host.path.string()));
-    }
-  }
-  if (flags.empty()) return {};
-  std::string list;
-  for (const std::string& flag : flags) list += flag;
-  return failure(
-      "only the disks that you name are used, and others in {} hold blocks or segments that those lack. If "
-      "they are a backup's, or you mean to give them up, move their hosts or stores out of there. If they "
-      "are as the "
-      "cluster left them when it stopped, add{}",
-      lost.root().string(), list);
-}
-
-Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
-                           const SegmentSink& sink) {
-  KEELHOLD_TRY(check_survivors(cluster, survivors));
-  auto keys = load_gateway_keys(cluster, lost);
-  KEELHOLD_TRY(keys);
-  const auto open = open_disks(survivors);
-  KEELHOLD_TRY(open);
-  KEELHOLD_TRY(check_none_passed_over(cluster, lost, survivors, *open));
-  if (survivors.trusted && is_unstarted(cluster, lost)) {
-    // Segments do not name their cluster, so those beside an earlier cluster's log may be that one's.
-    const auto remains = read_remains(cluster, open->disks);
-    KEELHOLD_TRY(remains);
-    const Seat seat = *survivors.trusted;
-    if (remains->flaws.contains({seat, LogFlaw::Kind::foreign}) && !remains->survivors.contains(seat)) {
-      return failure(
-          "seat {} has only another cluster's logs, so its segments may be that cluster's too. If this "
-          "cluster "
-          "has served, leave those disks out. To recover the earlier one anew, give its lost-* directory as "
-          "--dir, "
-          "with --into",
-          seat);
-    }
-  }
-  // A recovery leaves a directory that can be copied before it starts. Otherwise, up to f count as old disks.
-  const std::size_t most_blank_logs = cluster.genesis().descent ? 0 : cluster.f();
-  const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
-  return salvage(
-      cluster,
-      {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks, most_blank_logs},
-      sink);
+fs::path end_of_stores_file(const ClusterDirectory& directory) {
+  return directory.recovered() / "end-of-stores";
 }
 
 Expected<> check_new_keys(const Cluster& lost, const PlanKeys& keys) {
-  if (keys.operators != lost.genesis().operators) {
+  if (!keeps_enough_operators(keys.operators, lost.genesis())) {
     return failure(
-        "operator_keys must be those of the lost cluster, in order: gateways accept a recovery from nobody "
-        "else");
+        "operator_keys must keep {} of the lost cluster's: gateways accept a recovery from nobody else",
+        lost.genesis().operator_threshold);
   }
   for (const SeatKeys& seat : keys.seats) {
     if (std::ranges::count(lost.genesis().seats, seat.warden, &SeatCharter::warden) == 0 &&
@@ -305,9 +42,15 @@ Expected<Examination> write_ledger(const Cluster& cluster, const ClusterDirector
                                    const Survivors& survivors, const ClusterDirectory& directory) {
   const auto files = open_disk_files(directory.recovered());
   KEELHOLD_TRY(files);
-  auto salvaged = salvage(cluster, lost, survivors, [&](const SealedSegment& segment) {
-    const EncodedObject object = encode_segment(TreeShape(cluster), segment);
-    return write_atomically(**files, file_name_of({object.id}), object.bytes);
+  auto salvaged = salvage(cluster, lost, survivors, [&](const SealedSegment& segment) -> Expected<> {
+    const auto write = [&](const EncodedObject& object) {
+      return write_atomically(**files, file_name_of({object.id}), object.bytes);
+    };
+    // Without the earlier segments, nobody could derive these.
+    for (const ClosedPage& page : segment.closed) {
+      if (survivors.keep_stores) KEELHOLD_TRY(write(encode_page(TreeShape(cluster), page)));
+    }
+    return write(encode_segment(TreeShape(cluster), segment));
   });
   KEELHOLD_TRY(salvaged);
   const auto written = CheckpointFile::write(**files, Height{}, salvaged->ledger.snapshot());
@@ -315,6 +58,11 @@ Expected<Examination> write_ledger(const Cluster& cluster, const ClusterDirector
   salvaged->descent.ledger = written->name().manifest;
   Examination findings{salvaged->descent, to_csv(salvaged->left_out)};
   KEELHOLD_TRY(store_file(directory.left_out(), bytes_of(findings.left_out), Readers::owner));
+  if (salvaged->end_of_stores)
+    KEELHOLD_TRY(
+        store_file(end_of_stores_file(directory), encode(*salvaged->end_of_stores), Readers::everyone));
+  if (survivors.keep_stores)
+    KEELHOLD_TRY(store_file(directory.recovered() / stores_kept_mark, {}, Readers::everyone));
   return findings;
 }
 
@@ -350,8 +98,9 @@ Expected<> sync_tree(const fs::path& root) {
 }
 
 // Once the genesis file is in `to`, all parts are.
-Expected<> move_parts(const ClusterDirectory& from, const ClusterDirectory& to) {
+Expected<> move_parts(const ClusterDirectory& from, const ClusterDirectory& to, const fs::path& except = {}) {
   for (const fs::path& part : from.parts()) {
+    if (part == except) continue;
     KEELHOLD_TRY(sync_names(to.root()));
     if (fs::exists(part)) fs::rename(part, to.root() / part.filename());
   }
@@ -379,10 +128,23 @@ Expected<ClusterPlan> adapt(ClusterPlan plan, const Cluster& cluster, const Clus
   }
   const Genesis& genesis = cluster.genesis();
   plan.opening = genesis.opening;
-  plan.operators = static_cast<u16>(genesis.operators.size());
+  plan.operators = static_cast<u16>((plan.keys ? plan.keys->operators : genesis.operators).size());
   plan.operator_threshold = genesis.operator_threshold;
   plan.segment_bits = genesis.segment_bits;
   return plan;
+}
+
+Expected<> link_stores(const ClusterDirectory& lost, const Survivors& survivors,
+                       const ClusterDirectory& next) {
+  for (const auto& [seat, given] : survivors.directories) {
+    if (std::error_code none;
+        given.role == Role::vault && !fs::equivalent(given.path, lost.store(seat), none))
+      return failure("--keep-stores: move {} to {}, where the new cluster will use it", given.path.string(),
+                     lost.store(seat).string());
+  }
+  fs::create_directories(next.root());
+  fs::create_directory_symlink(fs::absolute(lost.stores()), next.stores());
+  return {};
 }
 
 // Makes the whole new cluster aside, and then marks it. The mark names the folder for what it replaces, and
@@ -402,18 +164,21 @@ Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, con
   KEELHOLD_TRY(plan);
   const ClusterDirectory next(directory.next_cluster());
   fs::remove_all(next.root());
+  // Such a cluster is started by `up`, and no machine joins it.
+  const bool is_local = directory.root() == lost.root() || (plan->one_machine && !plan->keys);
+  if (survivors.keep_stores && is_local) KEELHOLD_TRY(link_stores(lost, survivors, next));
   if (const auto founding = found(*cluster, lost, survivors, *plan, images, next); !founding) {
     fs::remove_all(next.root());
     return tl::unexpected(founding.error());
   }
   std::string kept;
-  // Such a cluster is started by `up`, and no machine joins it.
-  if (directory.root() == lost.root() || (plan->one_machine && !plan->keys))
-    KEELHOLD_TRY(provision(next, {}));
+  if (is_local) KEELHOLD_TRY(provision(next, {}));
+  if (survivors.keep_stores && directory.root() == lost.root()) fs::remove(next.stores());
   if (directory.root() == lost.root()) {
-    fs::remove_all(next.recovered());
-    fs::create_directory(next.recovered());
-    KEELHOLD_TRY(store_file(fingerprint_file(next), fingerprint(*cluster, lost, survivors), Readers::owner));
+    for (const fs::path& file : fs::directory_iterator(next.recovered())) {
+      if (file != end_of_stores_file(next) && file.filename() != stores_kept_mark) fs::remove(file);
+    }
+    KEELHOLD_TRY(note_survivors(*cluster, lost, survivors, next));
     kept = kept_name(cluster->id());
   }
   KEELHOLD_TRY(sync_tree(next.root()));
@@ -442,7 +207,10 @@ Expected<> finish(const ClusterDirectory& directory) {
     KEELHOLD_TRY(sync_names(directory.next_cluster()));
     if (!name->empty()) {
       const ClusterDirectory kept(directory.root() / std::string(name->begin(), name->end()));
-      if (!fs::exists(kept.genesis())) KEELHOLD_TRY(move_parts(directory, kept));
+      const bool keeps_stores =
+          fs::exists(ClusterDirectory(directory.next_cluster()).recovered() / stores_kept_mark);
+      if (!fs::exists(kept.genesis()))
+        KEELHOLD_TRY(move_parts(directory, kept, keeps_stores ? directory.stores() : fs::path()));
       KEELHOLD_TRY(sync_names(kept.root()));
       KEELHOLD_TRY(destroy_wardens_keys(kept));
     }
@@ -499,69 +267,9 @@ bool Examination::is_stated_in(const Motion& motion) const {
          founding->settings.left_out == left_out_digest();
 }
 
-Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
-  const auto cluster = load_cluster(directory.genesis());
-  KEELHOLD_TRY(cluster);
-  Survivors survivors;
-  std::error_code none;
-  const auto add = [&](Seat seat, const fs::path& folder, Role role) {
-    // One that cannot be looked at is not absent, but --ignore-seat must get past it.
-    std::error_code error;
-    const fs::file_type type = fs::status(folder, error).type();
-    const auto is_same = [&](const auto& known) { return fs::equivalent(known.second.path, folder, error); };
-    if (role == Role::vault && std::ranges::any_of(survivors.directories, is_same)) return;
-    if (type == fs::file_type::directory || type == fs::file_type::none)
-      survivors.directories.emplace(
-          seat, Survivors::Directory{role == Role::vault ? folder.lexically_normal() : folder, role});
-  };
-  for (const fs::directory_entry& home : fs::directory_iterator(directory.hosts(), none)) {
-    const auto owner = owner_of(*cluster, home.path().filename().native());
-    // Only the agent can write this file, so a name that it contradicts says nothing.
-    const auto config = load_agent_config(home.path() / "agent.toml");
-    if (config && owner != std::pair(config->seat, config->role)) continue;
-    if (owner && owner->second == Role::replica) add(owner->first, home.path() / "disks", Role::replica);
-    if (config && config->role == Role::vault) add(config->seat, config->store, Role::vault);
-  }
-  for (Seat seat = 0; seat < cluster->seats(); ++seat) add(seat, directory.store(seat), Role::vault);
-  return survivors;
-}
-
-Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Survivors& named) {
-  auto all = survivors_in(directory);
-  KEELHOLD_TRY(all);
-  std::vector<fs::path> roots;
-  std::vector<fs::path> left_out;
-  std::error_code none;
-  for (const auto& [seat, own] : all->directories) {
-    if (named.ignored.contains(seat) && own.role == Role::replica) left_out.push_back(own.path.parent_path());
-  }
-  for (const fs::path& home : fs::directory_iterator(directory.hosts(), none)) roots.push_back(home);
-  for (const auto& [seat, given] : named.directories) {
-    if (given.role == Role::vault) continue;
-    (named.ignored.contains(seat) ? left_out : roots).push_back(given.path);
-    all->directories.emplace(seat, given);
-  }
-  const auto is_left_out = [&](const fs::path& folder) {
-    if (folder.filename() == before_upgrade_name) return true;
-    return std::ranges::any_of(left_out, [&](const fs::path& outer) { return lies_within(folder, outer); });
-  };
-  for (const fs::path& root : roots) {
-    const auto folders = data_folders_under(root, is_left_out);
-    if (!folders) {
-      return failure("{}: mend that or move it away, or leave its seat out with --ignore-seat",
-                     folders.error().message);
-    }
-    for (const fs::path& folder : *folders) {
-      const auto reaches_it = [&](const auto& given) { return is_searched_from(given.second.path, folder); };
-      if (std::ranges::any_of(all->directories, reaches_it)) continue;
-      return failure(
-          "{} is a disk that {} leads to, and its name does not say whose: name it with --survivor, "
-          "beside every other surviving disk. If it is a backup's, or you mean to give it up, move it out of "
-          "there",
-          folder.string(), root.string());
-    }
-  }
-  return {};
+std::optional<EndOfStores> end_of_stores(const ClusterDirectory& recovered) {
+  const auto end = load_file(end_of_stores_file(recovered), kib).and_then(decode<EndOfStores>);
+  return end ? std::optional(*end) : std::nullopt;
 }
 
 Expected<Examination> examine(const ClusterDirectory& lost, const Survivors& survivors) {
@@ -570,7 +278,7 @@ Expected<Examination> examine(const ClusterDirectory& lost, const Survivors& sur
   const auto discard = [](const SealedSegment& /*segment*/) { return Expected<>{}; };
   return salvage(*cluster, lost, survivors, discard).map([](Salvaged salvaged) {
     salvaged.descent.ledger = digest_of(manifest_of(Height{}, salvaged.ledger.snapshot()));
-    return Examination{salvaged.descent, to_csv(salvaged.left_out)};
+    return Examination{salvaged.descent, to_csv(salvaged.left_out), salvaged.end_of_stores};
   });
 }
 
@@ -597,20 +305,6 @@ Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& sur
   }
   KEELHOLD_TRY(finish(directory));
   return load_motion(directory.founding_motion());
-}
-
-// Other survivors than the first run's may be all that is left of a life that this directory knows nothing
-// of, whatever they seem to hold. So they are never answered with that run's findings.
-bool is_recovered_and_unused(const ClusterDirectory& directory, const Survivors& survivors) {
-  const auto cluster = load_cluster(directory.genesis());
-  if (!cluster || !is_unstarted(*cluster, directory)) return false;
-  if (!has_fresh_disks(*cluster, directory)) return false;
-  const auto is_own = [&](const auto& given) {
-    return among_hosts(*cluster, directory, given.second.path).has_value();
-  };
-  if (std::ranges::all_of(survivors.directories, is_own)) return true;
-  const auto first = load_file(fingerprint_file(directory), kib);
-  return first && *first == fingerprint(*cluster, directory, survivors);
 }
 
 Expected<fs::path> recover_in_place(const ClusterDirectory& directory, const Survivors& survivors,

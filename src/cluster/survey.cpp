@@ -63,6 +63,47 @@ void SeatSurvey::vet() {
   }
 }
 
+const ReplicaReport* voter_of(const SeatSurvey& seat) {
+  const auto votes = [](const DiskStatus& disk) {
+    return disk.replica && disk.replica->phase == ReplicaPhase::voting;
+  };
+  const WardenStatus& status = seat.status;
+  if (status.successor && votes(*status.successor)) return &*status.successor->replica;
+  return votes(status.incumbent) ? &*status.incumbent.replica : nullptr;
+}
+
+std::vector<EntryPoint> entry_points_of(const SeatSurvey& seat) {
+  std::vector<EntryPoint> points;
+  const DiskStatus& incumbent = seat.status.incumbent;
+  if (seat.config.settings.doors == 0 && incumbent.replica)
+    points.push_back({incumbent, incumbent.replica->door});
+  for (const DoorStatus& door : seat.status.doors) {
+    if (door.process.door) points.push_back({door.process, *door.process.door});
+  }
+  return points;
+}
+
+double seconds_between(Time earlier, Time later) {
+  return in_seconds(later.time_since_epoch()) - in_seconds(earlier.time_since_epoch());
+}
+
+std::optional<LedgerReport> ledger_of(const std::vector<SeatSurvey>& seats) {
+  std::vector<const LedgerReport*> reports;
+  for (const SeatSurvey& seat : seats) {
+    if (const ReplicaReport* voter = voter_of(seat)) reports.push_back(&voter->ledger);
+  }
+  const std::size_t f = (seats.size() - 1) / 3;
+  if (reports.size() <= 2 * f) return {};
+  const auto ranked = [&]<class Figure>(Figure LedgerReport::* figure) {
+    std::vector<Figure> claims;
+    for (const LedgerReport* report : reports) claims.push_back(report->*figure);
+    return nth_highest(std::move(claims), f + 1);
+  };
+  return LedgerReport{ranked(&LedgerReport::version),           ranked(&LedgerReport::open_window),
+                      ranked(&LedgerReport::unsettled_windows), ranked(&LedgerReport::members),
+                      ranked(&LedgerReport::suspended_members), ranked(&LedgerReport::open_holds)};
+}
+
 std::size_t Survey::voting() const {
   return std::ranges::count_if(seats, &SeatSurvey::is_voting);
 }

@@ -17,6 +17,26 @@ struct SeatSurvey {
   void vet();
 };
 
+// The word of whichever of the seat's replicas says that it votes. For a moment in a handover that is the
+// successor. Null if none does.
+const ReplicaReport* voter_of(const SeatSurvey& seat);
+
+// A process that serves the seat's gateways, and what it says of that.
+struct EntryPoint {
+  const DiskStatus& process;
+  const DoorReport& report;
+};
+
+// The seat's doors, or its replica if it has none.
+std::vector<EntryPoint> entry_points_of(const SeatSurvey& seat);
+
+// `later` less `earlier`, in seconds, which overflows for no two times that a seat may claim.
+double seconds_between(Time earlier, Time later);
+
+// Each figure as 2f + 1 voting replicas or more give it, leaving out the f highest. Without the entries'
+// counts.
+std::optional<LedgerReport> ledger_of(const std::vector<SeatSurvey>& seats);
+
 // What the wardens say of a cluster. It is for people and tests: nothing in it is proved.
 struct Survey {
   std::vector<SeatSurvey> seats;

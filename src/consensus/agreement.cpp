@@ -13,8 +13,10 @@ constexpr u64 window_above = 4 * limits::pipeline_depth;
 
 }  // namespace
 
-Agreement::Agreement(const Context& context, Height executed)
+Agreement::Agreement(const Context& context, Lanes& lanes, Summariser& summariser, Height executed)
     : context_(context),
+      lanes_(lanes),
+      summariser_(summariser),
       carried_to_(context.terms.start),
       accepted_(context.terms.start),
       decided_(executed),
@@ -58,7 +60,11 @@ void Agreement::start_view(const std::vector<Block>& carried_over) {
   for (const Block& block : carried_over) {
     // Kept even above the window: nobody will send it again, and this replica may be needed once it is there.
     // One that has been adopted stays, since it may have been prepared.
-    if (block.height > executed_ - window_below && !slot_at(block.height).round) accept(block, std::nullopt);
+    if (block.height > executed_ - window_below) {
+      std::optional<Round>& round = slot_at(block.height).round;
+      if (!round) accept(block);
+      round->is_carried = round->block == block;
+    }
     carried_to_ = block.height;
     accepted_ = std::max(accepted_, block.height);
   }
@@ -67,11 +73,21 @@ void Agreement::start_view(const std::vector<Block>& carried_over) {
 std::optional<Height> Agreement::next_height() const {
   const Height next = std::max(accepted_, decided_) + 1;
   if (!in_view_ || next > executed_ + limits::pipeline_depth) return std::nullopt;
+  if (!is_reserved(next)) return std::nullopt;
   return next;
 }
 
-void Agreement::propose(const Block& block, Summaries certificate) {
-  accept(block, std::move(certificate));
+const Proposal& Agreement::propose(const Block& block, Summaries proof) {
+  KEELHOLD_ASSERT(block.height == next_height());
+  Round& round = accept(block);
+  round.batches_logged = lanes_.log_through(block.tips);
+  SignedBallot own{round.ballot, {}, may_prepare(round)};
+  own.endorsement = context_.endorse(own.subject());
+  round.prepare_sent = own.is_vote;
+  if (own.is_vote) slot_at(block.height).prepares[context_.seat()] = own;
+  summariser_.flush();
+  return round.own_proposal.emplace(
+      Proposal{view_, block, std::move(proof), own.endorsement.signature, own.is_vote});
 }
 
 bool Agreement::awaits(const Proposal& proposal) const {
@@ -81,22 +97,43 @@ bool Agreement::awaits(const Proposal& proposal) const {
   return found == slots_.end() || !found->second.round;
 }
 
-void Agreement::on_proposal(const Lease& from, const Proposal& proposal) {
+void Agreement::on_proposal(const Proposal& proposal, const SignedBallot& proposer) {
   KEELHOLD_ASSERT(awaits(proposal));
-  accept(proposal.block, std::nullopt);
-  slots_.at(proposal.block.height).round->proposer = Endorsement{from, proposal.signature};
+  accept(proposal.block).proposer = proposer;
 }
 
-void Agreement::accept(const Block& block, std::optional<Summaries> certificate) {
+bool Agreement::on_repeated_proposal(const SignedBallot& proposer) {
+  const auto found = slots_.find(proposer.ballot.height);
+  if (proposer.ballot.view != view_ || found == slots_.end() || !found->second.round) return false;
+  const Round& round = *found->second.round;
+  if (round.ballot == proposer.ballot) return round.needs_leader();
+  // Two votes are found where they are recorded.
+  if (round.proposer && !(round.proposer->is_vote && proposer.is_vote))
+    context_.effects.accuse({*round.proposer, proposer});
+  return false;
+}
+
+Agreement::Round& Agreement::accept(const Block& block) {
   std::optional<Round>& round = slot_at(block.height).round;
   KEELHOLD_ASSERT(!round);
-  round = Round{block, ballot_of(view_, block), std::move(certificate)};
+  round = Round{block, ballot_of(view_, block)};
   accepted_ = std::max(accepted_, block.height);
+  return *round;
 }
 
 void Agreement::on_prepare(const Lease& from, const Prepare& prepare) {
   record_prepare({prepare.ballot, {from, prepare.signature}});
   if (prepare.block) adopt(prepare.ballot, *prepare.block);
+}
+
+SeatSet Agreement::preparers(const Slot& slot, const Ballot& ballot) const {
+  const Time now = context_.now();
+  SeatSet seats;
+  for (const auto& vote : slot.prepares) {
+    if (vote && vote->ballot == ballot && !context_.verifier.has_ended(vote->endorsement.lease, now))
+      seats.set(vote->endorsement.seat());
+  }
+  return seats;
 }
 
 // One of f + 1 members is honest, and has seen that the block is justified in this view. Without this, a
@@ -105,12 +142,8 @@ void Agreement::on_prepare(const Lease& from, const Prepare& prepare) {
 void Agreement::adopt(const Ballot& ballot, const Block& block) {
   const auto found = slots_.find(ballot.height);
   if (found == slots_.end() || found->second.round || !in_window(ballot.height)) return;
-  const Time now = context_.now();
-  const auto prepared = std::ranges::count_if(found->second.prepares, [&](const auto& vote) {
-    return vote && vote->ballot == ballot && !context_.verifier.has_ended(vote->endorsement.lease, now);
-  });
-  if (static_cast<std::size_t>(prepared) < context_.cluster.weak_quorum()) return;
-  if (ballot == ballot_of(view_, block)) accept(block, std::nullopt);
+  if (preparers(found->second, ballot).count() < context_.cluster.weak_quorum()) return;
+  if (ballot == ballot_of(view_, block)) accept(block).is_adopted = true;
 }
 
 void Agreement::record_prepare(const SignedBallot& vote) {
@@ -140,9 +173,9 @@ void Agreement::on_shown_vote(const SignedBallot& vote) {
   const Endorsement& signer = vote.endorsement;
   if (!context_.terms.has_member(signer.lease) || signer.seat() != context_.terms.leader_of(view_)) return;
   if (vote.ballot.view != view_ || vote.ballot == round.ballot) return;
-  if (!context_.verifier.is_genuine(signer, digest_of(vote.ballot))) return;
+  if (!context_.verifier.is_genuine(signer, vote.subject())) return;
   equivocated_in_ = view_;
-  if (round.proposer) context_.effects.accuse({{round.ballot, *round.proposer}, vote});
+  if (round.proposer) context_.effects.accuse({*round.proposer, vote});
 }
 
 // A leader that equivocates shows each replica one block only. The proof appears when two compare notes. A
@@ -154,28 +187,35 @@ void Agreement::show_leader_if_contradicted(Slot& slot) const {
     const auto& vote = slot.prepares[seat];
     if (round.shown_to[seat] || !vote || vote->ballot.view != view_ || vote->ballot == round.ballot) continue;
     round.shown_to.set(seat);
-    context_.send(seat, SignedBallot{round.ballot, *round.proposer});
+    context_.send(seat, *round.proposer);
   }
 }
 
-void Agreement::poll() {
+Time Agreement::poll() {
   if (context_.effects.is_saved(reservation_logged_)) {
     saved_reservation_ = reservation_;
     reservation_logged_ = 0;
   }
   // Usually it is renewed along with a lock, which costs no sync of its own.
   if (reservation_.view != view_ || reservation_.through <= std::max(accepted_, executed_) + 1) reserve();
+  Time wake = never;
   for (auto& [height, slot] : slots_) {
     if (!slot.round) continue;
     Round& round = *slot.round;
     if (!round.commit_sent) {
+      wake = std::min(wake, await_batches(slot, round));
+      const bool had_prepared = round.prepare_sent;
       try_prepare(slot, round);
       try_lock(slot, round);
+      // This replica's own vote leaves only after the poll, and must not wait.
+      if (round.lock_logged == 0 && round.prepare_sent == had_prepared) check_early(slot, round);
+      try_commit(round);
       show_leader_if_contradicted(slot);
     }
     if (!slot.decided && height > decided_) try_decide(slot, round);
   }
   advance_decided();
+  return wake;
 }
 
 // It follows the record of the last executed block in the log, so once it is synced, that block is too.
@@ -186,30 +226,59 @@ void Agreement::reserve() {
   reservation_logged_ = context_.effects.persist(reservation_);
 }
 
+bool Agreement::is_reserved(Height height) const {
+  const Ballot place{context_.terms.epoch, view_, height};
+  const Reservation& saved =
+      context_.effects.is_saved(reservation_logged_) ? reservation_ : saved_reservation_;
+  return saved.covers(place) && !before_restart_.covers(place);
+}
+
+// Returns the block's date, if this replica's clock must reach that first.
+Time Agreement::await_batches(const Slot& slot, Round& round) {
+  if (round.is_carried || round.batches_logged || round.prepare_sent) return never;
+  const SeatSet holders = preparers(slot, round.ballot);
+  round.is_adopted = round.is_adopted || holders.count() >= context_.cluster.weak_quorum();
+  if (round.is_adopted) {
+    lanes_.on_prepared(round.block.tips, holders);
+  } else if (!round.own_proposal && context_.now() < round.block.time) {
+    return round.block.time;
+  }
+  round.batches_logged = lanes_.log_through(round.block.tips);
+  return never;
+}
+
+bool Agreement::may_prepare(const Round& round) const {
+  if (round.is_carried || round.lock_logged != 0) return true;
+  // This height is decided, and its batches may have gone with their epoch.
+  if (round.is_adopted && round.block.height <= executed_) return true;
+  if (!round.batches_logged) return false;
+  return *round.batches_logged == 0 || context_.effects.is_synced(*round.batches_logged);
+}
+
 void Agreement::try_prepare(Slot& slot, Round& round) {
-  if (round.prepare_sent || !saved_reservation_.covers(round.ballot) || before_restart_.covers(round.ballot))
-    return;
+  if (round.prepare_sent || !is_reserved(round.ballot.height) || !may_prepare(round)) return;
   round.prepare_sent = true;
   slot.prepares[context_.seat()] = SignedBallot{round.ballot, context_.endorse(digest_of(round.ballot))};
-  if (round.certificate) {
-    context_.broadcast(own_proposal(slot));
-  } else {
-    context_.broadcast(own_prepare(slot));
-  }
+  context_.broadcast(own_prepare(slot));
+  summariser_.flush();
 }
 
 Prepare Agreement::own_prepare(const Slot& slot) const {
   return {slot.round->ballot, slot.prepares[context_.seat()]->endorsement.signature, slot.round->block};
 }
 
-Proposal Agreement::own_proposal(const Slot& slot) const {
-  const Round& round = *slot.round;
-  return {view_, round.block, *round.certificate, slot.prepares[context_.seat()]->endorsement.signature};
+// The votes that are here are checked while the last is awaited, so that the lock then waits for one check.
+// The verifier remembers the good ones. Each seat has one try, and make_lock() deals with a forgery.
+void Agreement::check_early(const Slot& slot, Round& round) {
+  for (const auto& vote : slot.prepares) {
+    if (!vote || vote->ballot != round.ballot || round.checked_early[vote->endorsement.seat()]) continue;
+    round.checked_early.set(vote->endorsement.seat());
+    std::ignore = context_.verifier.is_genuine(vote->endorsement, digest_of(round.ballot));
+  }
 }
 
 // A lock must convince others, so its signatures are checked: the own vote is free, then as few as will do.
-std::optional<Lock> Agreement::make_lock(Slot& slot, Round& round) {
-  if (round.check && !context_.effects.is_checked(*round.check)) return std::nullopt;
+std::optional<Lock> Agreement::make_lock(Slot& slot, const Round& round) {
   const Time now = context_.now();
   std::vector<std::optional<SignedBallot>*> votes;
   for (auto& vote : slot.prepares) {
@@ -222,13 +291,6 @@ std::optional<Lock> Agreement::make_lock(Slot& slot, Round& round) {
   const Digest subject = digest_of(round.ballot);
   std::ranges::partition(
       votes, [&](const auto* vote) { return context_.verifier.remembers((*vote)->endorsement, subject); });
-  if (!round.check) {
-    std::vector<SignedClaim> claims;
-    for (const auto* vote : std::span(votes).first(quorum)) claims.push_back({(*vote)->endorsement, subject});
-    round.check = context_.check_ahead(std::move(claims));
-    if (!context_.effects.is_checked(*round.check)) return std::nullopt;
-  }
-
   Lock lock{view_, round.block};
   for (auto* vote : votes) {
     if (!context_.verifier.is_genuine((*vote)->endorsement, subject)) {
@@ -244,13 +306,16 @@ std::optional<Lock> Agreement::make_lock(Slot& slot, Round& round) {
 }
 
 void Agreement::try_lock(Slot& slot, Round& round) {
-  if (round.lock_logged == 0) {
-    auto lock = make_lock(slot, round);
-    if (!lock) return;
-    keep_lock(*lock);
-    round.lock_logged = context_.effects.persist(std::move(*lock));
-    reserve();
-  }
+  if (round.lock_logged != 0) return;
+  auto lock = make_lock(slot, round);
+  if (!lock) return;
+  keep_lock(*lock);
+  round.lock_logged = context_.effects.persist(std::move(*lock));
+  reserve();
+  try_prepare(slot, round);
+}
+
+void Agreement::try_commit(Round& round) {
   if (!round.prepare_sent || !context_.effects.is_saved(round.lock_logged)) return;
   round.commit_sent = true;
   on_commit(context_.identity.lease, Commit{round.ballot});
@@ -299,7 +364,7 @@ void Agreement::resend_above(Height height) const {
 void Agreement::resend_proposals(Seat to, Height above) const {
   for (auto next = slots_.upper_bound(above); next != slots_.end(); ++next) {
     const auto& round = next->second.round;
-    if (round && round->prepare_sent && round->certificate) context_.send(to, own_proposal(next->second));
+    if (round && round->own_proposal) context_.send(to, *round->own_proposal);
   }
 }
 
@@ -317,6 +382,7 @@ Height Agreement::proposed_through() const {
   Height through = decided_;
   for (auto next = slots_.upper_bound(decided_); next != slots_.end() && next->second.round; ++next) {
     if (next->first != through + 1 || through == decided_ + limits::pipeline_depth) break;
+    if (next->second.round->needs_leader()) break;
     ++through;
   }
   return through;

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <bitset>
 #include <map>
 
-#include "consensus/context.hpp"
-#include "consensus/cut.hpp"
+#include "consensus/summariser.hpp"
 
 namespace keelhold {
 
@@ -13,15 +11,18 @@ namespace keelhold {
 // Invariants:
 // - This replica prepares at most one block for each view and height, and none in a view that it has left.
 // - It prepares a block only on the leader's proposal or new view, or once f + 1 members have prepared it.
+// - It prepares a block only when its batches are authentic and synced here, down to the executed tips. So a
+//   lock shows that f + 1 honest disks have them, and a block that has a lock is prepared without them.
+// - It is never the first honest replica to prepare a proposal that is dated after its own clock.
 // - It prepares height h only when it has executed h - pipeline_depth, and that is on its disk.
-// - A prepare vote lies within a saved Reservation. After a restart the replica does not know which of those
-//   votes it cast, so it casts none of them. If that leaves no quorum, the view changes.
+// - A proposal or prepare vote lies within a saved Reservation. After a restart the replica does not know
+//   which of those it sent, so it sends none of them. If that leaves no quorum, the view changes.
 // - The lock behind a commit vote is saved before the vote is sent or counted. Saved means synced, and at the
 //   replica's witnesses too.
 // - A vote counts only while the lease of the process that cast it is live.
 class Agreement {
  public:
-  Agreement(const Context& context, Height executed);
+  Agreement(const Context& context, Lanes& lanes, Summariser& summariser, Height executed);
 
   void restore(const Reservation& reservation);
   void restore(const Lock& lock);
@@ -31,21 +32,24 @@ class Agreement {
   void leave_for(View view);
   void start_view(const std::vector<Block>& carried_over);
 
-  // As the leader. Nothing while the pipeline is full.
+  // As the leader. Nothing while the pipeline is full, or the height is not reserved.
   std::optional<Height> next_height() const;
-  void propose(const Block& block, Summaries certificate);
+  // Returns what to send.
+  const Proposal& propose(const Block& block, Summaries proof);
 
-  // Whether on_proposal() could use it, before paying for the check of its certificate.
+  // Whether on_proposal() could use it, before paying for the check of its signature.
   bool awaits(const Proposal& proposal) const;
-  // From the view's leader, with a good certificate and signature. Its vote goes to on_prepare().
-  void on_proposal(const Lease& from, const Proposal& proposal);
+  // From the view's leader, well formed and with a good signature.
+  void on_proposal(const Proposal& proposal, const SignedBallot& proposer);
+  // From the view's leader, and not awaited. True if it repeats one that is waiting for its batches.
+  bool on_repeated_proposal(const SignedBallot& proposer);
   void on_prepare(const Lease& from, const Prepare& prepare);
   void on_commit(const Lease& from, const Commit& commit);
   void on_shown_vote(const SignedBallot& vote);
   void on_executed(Height height, const Tips& tips);
 
   // Casts the votes that have become possible.
-  void poll();
+  Time poll();
   // Repeats this view's votes for heights above `height`.
   void resend_above(Height height) const;
   void resend_proposals(Seat to, Height above) const;
@@ -56,7 +60,7 @@ class Agreement {
   // Every block up to here is decided.
   Height decided() const { return decided_; }
   const Tips& decided_tips() const { return decided_tips_; }
-  // How far the blocks that are decided or accepted go without a gap, and within one pipeline.
+  // How far the blocks that need nothing more from the leader go without a gap, and within one pipeline.
   Height proposed_through() const;
   Tips proposed_tips() const;
   Height executed() const { return executed_; }
@@ -75,13 +79,18 @@ class Agreement {
   struct Round {
     Block block;
     Ballot ballot;
-    std::optional<Summaries> certificate;  // if this replica proposed it
-    std::optional<Endorsement> proposer;   // if the leader proposed it here; checked
-    std::optional<CheckId> check;          // of the first quorum of prepare votes
+    std::optional<Proposal> own_proposal;
+    std::optional<SignedBallot> proposer;   // if the leader proposed it here; checked
+    bool is_carried = false;                // by the new view: it has a lock, or no tips
+    bool is_adopted = false;                // f + 1 members have prepared it
+    std::optional<LogMark> batches_logged;  // once it lacks nothing but their sync
     LogMark lock_logged = 0;
     bool prepare_sent = false;
     bool commit_sent = false;
-    std::bitset<limits::seats> shown_to;
+    SeatSet shown_to;
+    SeatSet checked_early;
+
+    bool needs_leader() const { return !is_carried && !is_adopted && !batches_logged && !own_proposal; }
   };
 
   struct Slot {
@@ -93,21 +102,28 @@ class Agreement {
 
   bool in_window(Height height) const;
   Slot& slot_at(Height height);
-  void accept(const Block& block, std::optional<Summaries> certificate);
+  Round& accept(const Block& block);
+  SeatSet preparers(const Slot& slot, const Ballot& ballot) const;
   void adopt(const Ballot& ballot, const Block& block);
   void record_prepare(const SignedBallot& vote);
   void show_leader_if_contradicted(Slot& slot) const;
   void reserve();
+  bool is_reserved(Height height) const;
+  Time await_batches(const Slot& slot, Round& round);
+  bool may_prepare(const Round& round) const;
   void try_prepare(Slot& slot, Round& round);
   Prepare own_prepare(const Slot& slot) const;
-  Proposal own_proposal(const Slot& slot) const;
-  std::optional<Lock> make_lock(Slot& slot, Round& round);
+  void check_early(const Slot& slot, Round& round);
+  std::optional<Lock> make_lock(Slot& slot, const Round& round);
   void try_lock(Slot& slot, Round& round);
+  void try_commit(Round& round);
   void keep_lock(const Lock& lock);
   void try_decide(Slot& slot, const Round& round);
   void advance_decided();
 
   const Context& context_;
+  Lanes& lanes_;
+  Summariser& summariser_;
   View view_;
   bool in_view_ = true;
   std::optional<View> equivocated_in_;

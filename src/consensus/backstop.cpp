@@ -18,7 +18,8 @@ constexpr Duration doubling_lasts = 30s;
 }  // namespace
 
 Duration Backstop::patience() const {
-  return (least_patience + delays_in_patience * process_.gauge.delay()) * (1 << doublings_);
+  return (least_patience + delays_in_patience * std::max(process_.gauge.delay(), disk_delay_)) *
+         (1 << doublings_);
 }
 
 Duration Backstop::allowance() const {
@@ -26,7 +27,8 @@ Duration Backstop::allowance() const {
 }
 
 bool Backstop::is_owed(LaneId lane) const {
-  return std::ranges::binary_search(owed_, lane, {}, &Tip::lane);
+  return std::ranges::binary_search(owed_, lane, {}, &Tip::lane) ||
+         (process_.now() < cut_off_until_ && cut_off_.contains(lane));
 }
 
 bool Backstop::has_waited(Duration time) const {
@@ -48,11 +50,23 @@ void Backstop::on_executed(Epoch epoch, const Tips& tips) {
   std::erase_if(owed_, [&](const Tip& tip) { return tip_in(tips, tip.lane).id() >= tip.id(); });
 }
 
+// Such a lane stays owed for as long as its requests need to be certified again. Otherwise, with epochs that
+// are little longer than that, most looks would find nothing owed.
+void Backstop::on_epoch_ended(Ordering& ordering) {
+  cut_off_.clear();
+  for (const Tip& tip : certified_tips(process_.cluster, ordering.summaries().all())) {
+    if (tip.number > 0 && tip.id() > tip_in(executed_, tip.lane).id()) cut_off_.insert(tip.lane);
+  }
+  cut_off_until_ = process_.now() + process_.slots().length() + delays_to_repack * process_.gauge.delay();
+}
+
 Time Backstop::poll(Ordering& ordering, Height peers_executed) {
   const Time now = process_.now();
   const Views& views = ordering.views();
+  disk_delay_ = ordering.disk_delay();
   // f + 1 honest replicas are always within a pipeline of the furthest. The others cannot judge.
   const bool keeps_up = peers_executed <= ordering.agreement().executed() + limits::pipeline_depth;
+  ordering.set_behind(!keeps_up);
   // A seat also answers for the moments that it takes to be rid of used-up ones after it. Otherwise it could
   // stretch its allowance by handing them the lead again and again.
   if (charges_[views.leader()] < allowance()) {
@@ -74,8 +88,7 @@ Time Backstop::poll(Ordering& ordering, Height peers_executed) {
   ordering.set_decision_doublings(doublings_);
   const bool is_used_up = charges_[views.leader()] >= allowance();
   if (!keeps_up || !is_used_up || !has_waited(patience()) || views.has_complained()) return look_at_;
-  process_.runtime.warn("complains of seat {}: certified batches are executed late", views.leader());
-  ordering.complain();
+  ordering.suspect_leader(suspicion::Reason::late_execution);
   return now;
 }
 
@@ -83,8 +96,7 @@ Time Backstop::poll(Ordering& ordering, Height peers_executed) {
 // batch stays in every honest summary, so a faulty seat cannot take that back.
 void Backstop::note_certified(Ordering& ordering) {
   SummaryTable& table = ordering.summaries();
-  // The leader must be able to pass them on in its turn.
-  Summaries certificate = table.lasting(table.all(), 2 * lease_margin);
+  Summaries certificate = table.all();
   // Most waits end before they are worth a signature check or a reminder.
   const bool is_slow = has_waited(patience() / 2);
   if (is_slow) certificate = table.presentable(std::move(certificate));
@@ -105,6 +117,7 @@ void Backstop::note_certified(Ordering& ordering) {
 // faulty writer could add to it at the end of each epoch, and so depose an honest leader at last.
 void Backstop::count_waits(Duration elapsed) {
   for (const Tip& tip : owed_) waits_.try_emplace(tip.lane);
+  for (const LaneId lane : cut_off_) waits_.try_emplace(lane);
   for (auto& [lane, wait] : waits_) {
     if (is_owed(lane)) {
       wait = std::min(wait + elapsed, 2 * patience());

@@ -19,6 +19,8 @@ class Backstop {
 
   // `tips` are those that the state has reached in `epoch`.
   void on_executed(Epoch epoch, const Tips& tips);
+  // After on_executed() for that epoch's last block.
+  void on_epoch_ended(Ordering& ordering);
 
   // While this replica votes in `ordering`. f + 1 seats say that they have executed `peers_executed`.
   Time poll(Ordering& ordering, Height peers_executed);
@@ -33,10 +35,13 @@ class Backstop {
   void charge(Seat leader, Duration elapsed);
 
   const Process& process_;
+  Duration disk_delay_{};
   Epoch epoch_;
   Time repacked_by_;  // when honest writers have sent their batches again, in this epoch
   Tips executed_;
-  Tips owed_;  // seen certified, and not executed: one tip of a lane at a time
+  Tips owed_;                 // seen certified, and not executed: one tip of a lane at a time
+  std::set<LaneId> cut_off_;  // by the end of the last epoch, with a certified batch
+  Time cut_off_until_;
   std::map<LaneId, Duration> waits_;
   std::vector<Duration> charges_;  // by seat
   Seat answerable_ = 0;            // the last that led with some allowance left

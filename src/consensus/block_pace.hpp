@@ -13,7 +13,7 @@ namespace keelhold {
 class BlockPace {
  public:
   explicit BlockPace(const Cluster& cluster)
-      : cost_(Cadence(cluster).blocks * 7 / 8),
+      : cost_(ClockSlots(cluster).min_block_gap() * 7 / 8),
         seats_(cluster.seats(), {Allowance(burst), Allowance(burst)}) {}
 
   // Counts a block that has been executed while that seat leads. True if it is one too many.

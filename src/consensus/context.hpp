@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/runtime.hpp"
+#include "consensus/clock_slots.hpp"
 #include "consensus/delay_gauge.hpp"
 #include "consensus/effects.hpp"
 #include "consensus/tag_keys.hpp"
@@ -41,6 +42,7 @@ struct Process {
 
   Seat seat() const { return identity.seat(); }
   Time now() const { return runtime.now(); }
+  ClockSlots slots() const { return ClockSlots(cluster, gauge.delay()); }
 
   Endorsement endorse(const Digest& subject) const {
     Endorsement endorsement = identity.endorse(cluster, subject);
@@ -54,42 +56,14 @@ struct Context : Process {
   EffectQueue& effects;
   EpochTerms terms;
 
-  void send(Seat member, OrderingMessage message) const {
-    effects.send({Effects::To::member, member, std::move(message)});
+  void send(SeatSet members, OrderingMessage message) const {
+    if (members.any()) effects.send({Effects::To::members, members, std::move(message)});
   }
-  void broadcast(OrderingMessage message) const {
-    effects.send({Effects::To::all_members, 0, std::move(message)});
-  }
+  void send(Seat member, OrderingMessage message) const { send(SeatSet().set(member), std::move(message)); }
+  void broadcast(OrderingMessage message) const { send(~SeatSet(), std::move(message)); }
   void send_to_writers(Seat of, OrderingMessage message) const {
-    effects.send({Effects::To::writers, of, std::move(message)});
+    effects.send({Effects::To::writers, SeatSet().set(of), std::move(message)});
   }
-
-  // Has signatures checked on other threads, if enough are unknown to be worth waking one. Either way the
-  // Verifier may be asked once effects.is_checked().
-  CheckId check_ahead(std::vector<SignedClaim> claims) const {
-    std::erase_if(claims,
-                  [&](const SignedClaim& one) { return verifier.remembers(one.endorsement, one.subject); });
-    return claims.size() > 1 ? effects.check(std::move(claims)) : 0;
-  }
-};
-
-// The least time between two of a kind. After a quiet spell the first goes at once: these only group a steady
-// stream. Each costs every replica work that grows with the cluster, so larger clusters group more.
-struct Cadence {
-  explicit Cadence(const Cluster& cluster)
-      : batches(500us * cluster.f()),
-        batches_in_round(2ms * cluster.f() + 1ms),
-        summaries(250us * cluster.f()),
-        summaries_in_sync(1500us * cluster.f()),
-        blocks(1ms * cluster.f()),
-        incomplete_blocks(2ms * cluster.f() + 500us) {}
-
-  Duration batches;
-  Duration batches_in_round;  // when no block has been proposed since the last
-  Duration summaries;
-  Duration summaries_in_sync;  // while more batches are being synced
-  Duration blocks;
-  Duration incomplete_blocks;  // that leave out a batch which the leader holds
 };
 
 // How often a replica repeats itself, in case something was lost.

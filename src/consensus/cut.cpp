@@ -1,7 +1,6 @@
 #include "consensus/cut.hpp"
 
 #include "base/rank.hpp"
-#include "consensus/context.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -34,29 +33,6 @@ Tip certified_tip(std::span<const LaneAck* const> acks, std::size_t quorum) {
     }
   }
   return opening;
-}
-
-// `acks` are of one run, and each vouches. The highest batch that enough of them have seen certified, if any.
-std::optional<Tip> vouched_tip(std::span<const LaneAck* const> acks, std::size_t enough) {
-  std::optional<Tip> highest;
-  for (const LaneAck* candidate : acks) {
-    const u64 number = candidate->first + candidate->certified - 1;
-    const Digest* digest = digest_at(*candidate, number);
-    if (digest == nullptr || (highest && number <= highest->number)) continue;
-    const auto vouchers = std::ranges::count_if(acks, [&](const LaneAck* ack) {
-      const Digest* same = digest_at(*ack, number);
-      return same != nullptr && *same == *digest && number < ack->first + ack->certified;
-    });
-    if (static_cast<std::size_t>(vouchers) >= enough)
-      highest = {candidate->lane, candidate->run, number, *digest};
-  }
-  return highest;
-}
-
-// Only one voucher need be honest, and a leader may quote old summaries beside it to date the block early.
-// So a summary vouches only for a block that is no older than honest clocks can explain.
-bool may_vouch(const Summary& summary, Time block_time) {
-  return summary.time <= std::min(block_time, Time::max() - lease_margin) + lease_margin;
 }
 
 }  // namespace
@@ -93,41 +69,35 @@ bool lists(const Summary& summary, const Tip& tip) {
   return digest != nullptr && *digest == tip.digest;
 }
 
-Tips certified_tips(const Cluster& cluster, const Summaries& summaries) {
-  // Fewer could vouch for a batch, but a block's time takes a quorum.
-  if (summaries.size() < cluster.quorum()) return {};
-  const Time block_time = agreed_time(cluster, summaries);
-  std::vector<const LaneAck*> acks;
-  std::vector<const LaneAck*> vouching;
+bool vouches_for(const Summary& summary, const Tip& tip) {
+  if (tip.number > 0) return lists(summary, tip);
+  const LaneAck* opened = ack_of(summary, tip.lane);
+  return opened != nullptr && opened->run == tip.run;
+}
+
+SeatSet vouchers_among(const Summaries& summaries, const Tip& tip) {
+  SeatSet seats;
   for (const SharedSummary& one : summaries) {
-    for (const LaneAck& ack : one->summary.lanes) {
-      acks.push_back(&ack);
-      if (ack.certified > 0 && may_vouch(one->summary, block_time)) vouching.push_back(&ack);
-    }
+    if (vouches_for(one->summary, tip)) seats.set(one->endorsement.seat());
+  }
+  return seats;
+}
+
+Tips certified_tips(const Cluster& cluster, const Summaries& summaries) {
+  std::vector<const LaneAck*> acks;
+  for (const SharedSummary& one : summaries) {
+    for (const LaneAck& ack : one->summary.lanes) acks.push_back(&ack);
   }
   const auto run_of = [](const LaneAck* ack) { return std::pair(ack->lane, ack->run); };
   std::ranges::sort(acks, {}, run_of);
-  std::ranges::sort(vouching, {}, run_of);
   Tips tips;
-  Tips vouched;
   // A summary names a lane once, and a quorum is a majority, so at most one run of each lane qualifies.
   for (auto first = acks.begin(); first != acks.end();) {
     const auto end = std::ranges::upper_bound(first, acks.end(), run_of(*first), {}, run_of);
     const std::span of_run(std::exchange(first, end), end);
     if (of_run.size() >= cluster.quorum()) tips.push_back(certified_tip(of_run, cluster.quorum()));
-    const auto vouchers = std::ranges::equal_range(vouching, run_of(of_run.front()), {}, run_of);
-    if (const auto tip = vouched_tip(vouchers, cluster.weak_quorum())) vouched.push_back(*tip);
   }
-  raise_tips(tips, vouched);
   return tips;
-}
-
-Time agreed_time(const Cluster& cluster, const Summaries& summaries) {
-  KEELHOLD_ASSERT(summaries.size() >= cluster.quorum());
-  std::vector<Time> times;
-  times.reserve(summaries.size());
-  for (const auto& signed_summary : summaries) times.push_back(signed_summary->summary.time);
-  return nth_highest(std::move(times), cluster.weak_quorum());
 }
 
 Tip tip_in(const Tips& tips, LaneId lane) {

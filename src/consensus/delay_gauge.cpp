@@ -1,11 +1,13 @@
 #include "consensus/delay_gauge.hpp"
 
 #include "base/rank.hpp"
+#include "consensus/clock_slots.hpp"
 
 namespace keelhold {
 
 DelayGauge::DelayGauge(const Cluster& cluster, Seat own_seat)
     : quorum_(cluster.quorum()),
+      long_delay_(ClockSlots::long_delay(cluster)),
       samples_(cluster.seats()),
       estimates_(cluster.seats(), unmeasured),
       unanswered_(cluster.seats()) {
@@ -17,6 +19,11 @@ void DelayGauge::on_ping() {
   for (std::size_t seat = 0; seat < samples_.size(); ++seat)
     unanswered_[seat] += samples_[seat].empty() ? 0 : 1;
   rank();
+  if (delay_ >= long_delay_ && delay_ != unmeasured) {
+    long_for_beats_ = long_delay_beats;
+  } else if (long_for_beats_ > 0) {
+    --long_for_beats_;
+  }
 }
 
 void DelayGauge::on_sample(Seat seat, Duration delay) {

@@ -19,7 +19,9 @@ class DelayGauge {
 
   // The (2f + 1)th shortest among the seats that answer. While every honest seat does, f liars cannot raise
   // it above the slowest honest seat's.
-  Duration delay() const { return delay_; }
+  //
+  // Long slots shorten the delay that called for them. So once it has been long, it stays so for a while.
+  Duration delay() const { return long_for_beats_ > 0 ? std::max(delay_, long_delay_) : delay_; }
 
  private:
   static constexpr std::size_t samples_kept = 16;
@@ -28,14 +30,17 @@ class DelayGauge {
   static constexpr Duration longest_sample = 500ms;
   // As many beats as that.
   static constexpr u64 most_unanswered = 10;
+  static constexpr u32 long_delay_beats = 200;
 
   void rank();
 
   std::size_t quorum_;
+  Duration long_delay_;
   std::vector<std::deque<Duration>> samples_;
   std::vector<Duration> estimates_;
   std::vector<u64> unanswered_;  // pings since the last sample, once there is one
   Duration delay_{};
+  u32 long_for_beats_ = 0;
 };
 
 }  // namespace keelhold

@@ -18,12 +18,6 @@ void EffectQueue::on_synced(LogMark mark) {
   synced_ = mark;
 }
 
-CheckId EffectQueue::check(std::vector<SignedClaim> claims) {
-  next_.check_votes.push_back({++last_check_, std::move(claims)});
-  vote_checks_.insert(last_check_);
-  return last_check_;
-}
-
 CheckId EffectQueue::check(SharedBatch batch, std::vector<u32> indexes) {
   next_.check_requests.push_back({++last_check_, std::move(batch), std::move(indexes)});
   return last_check_;

@@ -3,9 +3,10 @@
 // The boundary of the consensus core. The core takes messages and the time, and returns all that it wants
 // done as one value. It learns later which records have been synced, and how checks of signatures came out.
 
-#include <set>
+#include <bitset>
 #include <utility>
 
+#include "protocol/limits.hpp"
 #include "protocol/ordering_messages.hpp"
 
 namespace keelhold {
@@ -27,33 +28,24 @@ struct Reservation {
   bool covers(const Ballot& ballot) const { return ballot.view == view && ballot.height <= through; }
 };
 
-// What a replica must never forget, because it has told others: batches that it has, where it may have cast
-// prepare votes, the locks behind its commit votes, and the view that it has reached.
+// What a replica must never forget, because it has told others: where it may have cast prepare votes, the
+// batches behind them, the locks behind its commit votes, and the view that it has reached.
 using OrderingRecord = std::variant<SharedBatch, Reservation, Lock, EnteredView>;
+
+using SeatSet = std::bitset<limits::seats>;
 
 // Counts records from 1.
 using LogMark = u64;
 // Names a check of signatures, from 1.
 using CheckId = u64;
 
-struct SignedClaim {
-  Endorsement endorsement;
-  Digest subject{};
-};
-
 struct Effects {
-  // To members of the message's own epoch, or to whoever writes one of a seat's lanes.
-  enum class To : u8 { member, all_members, writers };
+  // To those seats' members in the message's own epoch, or to whoever writes their lanes.
+  enum class To : u8 { members, writers };
   struct Message {
-    To to = To::member;
-    Seat seat = 0;
+    To to = To::members;
+    SeatSet seats;
     OrderingMessage message;
-  };
-
-  // Only ever a short cut: the good ones are to be remembered by the Verifier, whose word still decides.
-  struct VoteCheck {
-    CheckId id = 0;
-    std::vector<SignedClaim> claims;
   };
 
   struct RequestCheck {
@@ -72,7 +64,6 @@ struct Effects {
   std::vector<Block> decided;
   // Their signatures have not been checked.
   std::vector<Equivocation> equivocations;
-  std::vector<VoteCheck> check_votes;
   std::vector<RequestCheck> check_requests;
 };
 
@@ -87,8 +78,6 @@ class EffectQueue {
   void send(Effects::Message message) { next_.send.push_back(std::move(message)); }
   void decide(const Block& block) { next_.decided.push_back(block); }
   void accuse(const Equivocation& proof) { next_.equivocations.push_back(proof); }
-  CheckId check(std::vector<SignedClaim> claims);
-  bool is_checked(CheckId id) const { return !vote_checks_.contains(id); }
   CheckId check(SharedBatch batch, std::vector<u32> indexes);
 
   // For whoever carries them out.
@@ -97,7 +86,6 @@ class EffectQueue {
   LogMark last_mark() const { return last_mark_; }
   void on_synced(LogMark mark);
   void on_witnessed(LogMark mark) { witnessed_ = mark; }
-  void on_votes_checked(CheckId id) { vote_checks_.erase(id); }
 
  private:
   Effects next_;
@@ -105,7 +93,6 @@ class EffectQueue {
   LogMark synced_ = 0;
   LogMark witnessed_ = 0;
   CheckId last_check_ = 0;
-  std::set<CheckId> vote_checks_;  // under way
 };
 
 }  // namespace keelhold

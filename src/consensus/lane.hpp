@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "base/allowance.hpp"
 #include "consensus/context.hpp"
@@ -11,19 +12,22 @@ namespace keelhold {
 
 // What one replica holds of one lane.
 //
-// It keeps the first batch that the lane's writer sends for each id, and lets another take its place only
-// when that other is decided. A rival of a decided batch can never be certified, so no two certified batches
-// share an id. The batches of a superseded run may have been certified too, so they are kept until a block
-// has gone past them.
+// A batch is named by its digest. The lane takes one batch for each id from its writer. From anybody else it
+// takes only what f + 1 seats vouch for, beside any rival. So every batch here was within the writer's credit
+// at some honest replica. Each is kept until execution has passed its id, whatever becomes of its run or of
+// the view: a summary or a prepare vote may have promised it.
 class Lane {
  public:
   enum class Authenticity : u8 { unchecked, checking, authentic, forged };
+
+  using Name = std::pair<BatchId, Digest>;
 
   struct Held {
     SharedBatch batch;
     Time arrived;
     LogMark logged = 0;  // 0 while the replica does not vote
-    bool decided = false;
+    Time logged_at;
+    bool is_vouched_for = false;  // and so is all below it
     bool forgery_reported = false;
     std::optional<std::vector<u32>> untagged;  // the requests that no tag authenticates, once looked for
     Authenticity authenticity = Authenticity::unchecked;
@@ -34,14 +38,17 @@ class Lane {
     u32 forged_index = 0;
   };
 
-  // A decided batch that is missing here.
+  // A batch that is vouched for, and missing here.
   struct Gap {
-    Digest digest{};
     Time ask_at;
+    SeatSet holders;  // by their own word
+    SeatSet asked;
     std::size_t times_asked = 0;
   };
 
   explicit Lane(const Tip& executed);
+  Lane(const Lane&) = delete;
+  Lane& operator=(const Lane&) = delete;
 
   const Tip& executed() const { return executed_; }
   // The highest run that the writer has opened here, or that a block has.
@@ -49,42 +56,49 @@ class Lane {
   // Where the unexecuted part of that run begins.
   Tip base() const { return run_ == executed_.run ? executed_ : Tip{executed_.lane, run_}; }
 
-  std::map<BatchId, Held>& held() { return held_; }
-  const std::map<BatchId, Held>& held() const { return held_; }
-  // The batches of the highest run.
-  auto current() {
-    return std::ranges::subrange(held_.lower_bound({run_}), held_.upper_bound({run_, ~u64{0}}));
-  }
-  auto current() const {
-    return std::ranges::subrange(held_.lower_bound({run_}), held_.upper_bound({run_, ~u64{0}}));
-  }
-  std::map<BatchId, Gap>& gaps() { return gaps_; }
+  const std::map<Name, Held>& held() const { return held_; }
+  // The batches that follow base() without a break. This is what the replica checks and lists.
+  const std::vector<Held*>& chain() const { return chain_; }
+  // What a block with this tip would execute now, last to first. Nothing unless all is held and authentic.
+  std::optional<std::vector<Held*>> batches_through(Tip tip);
+  std::map<Name, Gap>& gaps() { return gaps_; }
+  // The nearest number below `id` that is executed or vouched for. A fetch of `id` need go no lower.
+  u64 vouched_below(BatchId id) const;
+  LaneRhythm& rhythm() { return rhythm_; }
+  const LaneRhythm& rhythm() const { return rhythm_; }
   std::size_t held_bytes() const { return held_bytes_; }
 
-  // From anybody: taken if it is a decided batch that was missing.
+  // From anybody: taken if it is vouched for, and was missing.
   bool fill_gap(const SharedBatch& batch, Time now);
   // From the lane's writer. Without `seat_has_room`, only the very next batch to execute is taken. That one
   // must be, or replicas could fill a seat's room with different lanes, and none would ever be certified.
   void append(const SharedBatch& batch, bool seat_has_room, Time now);
-  // From this replica's own log, where a later record replaces an earlier.
+  // From this replica's own log.
   void restore(const SharedBatch& batch, Time now);
 
-  // Notes what is missing below a decided tip, to be asked for at `ask_at`.
-  void on_decided(Tip tip, Time ask_at);
+  // An honest replica has listed, prepared or executed this tip. So each batch down from it is authentic, or
+  // lies below that replica's executed tip and will never execute. What is missing is asked for at `ask_at`.
+  void vouch_for(const Tip& tip, SeatSet holders, Time ask_at);
   // Returns the batches that it no longer holds.
   std::vector<SharedBatch> on_executed(const Tip& tip);
 
   SharedBatch find(const Tip& tip) const;
+  Held* find_held(const Tip& tip);
 
  private:
   void store(const SharedBatch& batch, Time now);
+  void mark_vouched_for(Tip tip, Time ask_at);
+  void relink();
 
   Tip executed_;
   RunId run_;
   Allowance new_runs_;
-  std::map<BatchId, Held> held_;
+  LaneRhythm rhythm_;
+  std::map<Name, Held> held_;
+  std::vector<Held*> chain_;
   std::size_t held_bytes_ = 0;
-  std::map<BatchId, Gap> gaps_;
+  std::map<Name, Gap> gaps_;
+  std::set<RunId> vouched_runs_;
 };
 
 // One seat's batches that were executed lately, for peers that were left out.

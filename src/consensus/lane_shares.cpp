@@ -18,10 +18,15 @@ constexpr u64 operations_yielded_per_request = 60;
 // The few seats that are left with a working door must carry the peak, with room to work off a backlog. So a
 // seat may also have whatever part of 40,000 requests a second is not carried by those behind the f busiest.
 constexpr u64 reserved_requests = 4000;
-// However busy the others are, a seat has at most 50,000 requests a second, and those 400,000 operations.
+// The others' load gives a seat at most 50,000 requests a second, and those 400,000 operations.
 constexpr u64 most_requests = 5000;
 // And all seats together have this many bytes, so that a replica which is behind can catch up.
 constexpr u64 most_bytes = limits::ordered_bytes_per_microsecond * fading_time.count();
+// Work that a door can make up gets only this much of that: 80 MB or 208,000 requests a second.
+constexpr u64 max_unpaid_bytes = 80 * fading_time.count();
+static_assert(max_unpaid_bytes <= most_bytes);
+// Two seats can carry all that the cluster may. One hostile door with a gateway's key gets no more than this.
+constexpr u64 max_paid_bytes_per_seat = most_bytes / 2;
 // More than a real request takes besides its operations. One that is never executed may be padded at will.
 constexpr u64 bytes_per_request = 1 * kib;
 // Work is counted in these parts, so that rounding loses little as it fades.
@@ -32,7 +37,8 @@ constexpr u64 parts = 64;
 void LaneShares::advance_to(Time now) {
   if (now < next_change()) return;
   const auto stretched = static_cast<u64>((fading_time + (now - advanced_to_)).count());
-  for (std::vector<u64>* recent : {&recent_requests_, &recent_operations_, &recent_bytes_}) {
+  for (std::vector<u64>* recent :
+       {&recent_requests_, &recent_operations_, &recent_bytes_, &paid_requests_, &paid_operations_}) {
     for (u64& work : *recent) work = work * fading_time.count() / stretched;
   }
   advanced_to_ = now;
@@ -42,10 +48,22 @@ void LaneShares::charge(const Batch& batch) {
   recent_requests_[batch.lane.seat] += parts * batch.size();
   const u64 further_bytes = batch.bytes() - std::min<u64>(batch.bytes(), bytes_per_request * batch.size());
   recent_operations_[batch.lane.seat] +=
-      parts * std::max<u64>(batch.operations(), further_bytes / sizeof(Transfer));
+      parts * std::max<u64>(batch.operations(), further_bytes / limits::min_operation_bytes);
   recent_bytes_[batch.lane.seat] +=
       parts * std::max<u64>({batch.bytes(), batch.size() * limits::least_request_bytes,
-                             batch.operations() * sizeof(Transfer)});
+                             batch.operations() * limits::min_operation_bytes});
+}
+
+void LaneShares::on_paid(Seat seat, PaidWork work) {
+  paid_requests_[seat] += parts * work.requests;
+  paid_operations_[seat] += parts * work.operations;
+}
+
+// The allowances and the half on top are for reads, for what is not executed yet, and for growth.
+bool LaneShares::carries_payments(Seat seat) const {
+  return recent_requests_[seat] <= parts * request_allowance + paid_requests_[seat] * 3 / 2 &&
+         recent_operations_[seat] <= parts * least_operation_allowance + paid_operations_[seat] * 3 / 2 &&
+         recent_bytes_[seat] <= parts * max_paid_bytes_per_seat;
 }
 
 bool LaneShares::is_within_reserve(Seat seat) const {
@@ -55,13 +73,14 @@ bool LaneShares::is_within_reserve(Seat seat) const {
 }
 
 // Seats that have had more than an equal part wait for the others.
-bool LaneShares::has_room_in_cluster(Seat seat) const {
-  return recent_bytes_[seat] * recent_bytes_.size() <= parts * most_bytes ||
-         std::reduce(recent_bytes_.begin(), recent_bytes_.end()) <= parts * most_bytes;
+bool LaneShares::has_room_in_cluster(Seat seat, u64 ceiling) const {
+  return recent_bytes_[seat] * recent_bytes_.size() <= parts * ceiling ||
+         std::reduce(recent_bytes_.begin(), recent_bytes_.end()) <= parts * ceiling;
 }
 
 bool LaneShares::has_room(Seat seat) const {
-  if (!has_room_in_cluster(seat)) return false;
+  if (carries_payments(seat)) return has_room_in_cluster(seat, most_bytes);
+  if (!has_room_in_cluster(seat, max_unpaid_bytes)) return false;
   if (recent_requests_[seat] > parts * most_requests) return false;
   if (recent_operations_[seat] > parts * most_operation_allowance) return false;
   const auto is_within = [&](const std::vector<u64>& recent, u64 allowance) {

@@ -3,6 +3,14 @@
 #include "base/rank.hpp"
 
 namespace keelhold {
+namespace {
+
+// A lane with this many under way keeps to the slots, however new its load is.
+constexpr std::size_t max_lone_batches = 4;
+// A member's quota has room for only a few large requests, so each wait for a slot would slow its payroll.
+constexpr std::size_t bulk_operations = limits::operations_per_request / 2;
+
+}  // namespace
 
 LaneWriter::LaneWriter(const Cluster& cluster, const Lease& own, Runtime& runtime)
     : cluster_(cluster),
@@ -11,20 +19,26 @@ LaneWriter::LaneWriter(const Cluster& cluster, const Lease& own, Runtime& runtim
       replicas_(cluster.seats()) {}
 
 Time LaneWriter::next_batch_at() const {
-  if (unexecuted_.size() >= limits::lane_batches || unexecuted_bytes_ >= limits::lane_bytes) return never;
+  if (unexecuted_.size() >= limits::lane_batches || unexecuted_bytes_ >= window_.bytes(quorum_delay_))
+    return never;
   // Batches grow as the credit runs out, so that it lasts through a long round trip.
-  const Cadence cadence(cluster_);
-  const Duration gap = round_has_batch_ ? cadence.batches_in_round : cadence.batches;
-  return last_batch_at_ + gap * static_cast<int>(1 + unexecuted_.size() / 8);
+  const auto skipped = static_cast<int>(2 * unexecuted_.size() / limits::lane_batches);
+  const ClockSlots slots(cluster_, quorum_delay_);
+  const Time last = rhythm_.last_batch_at();
+  const bool is_lone = unexecuted_.size() < max_lone_batches && !rhythm_.is_steady(slots, last);
+  const bool is_bulky = skipped == 0 && last < last_bulk_at_ + beat;
+  if (is_lone || is_bulky) return last + ClockSlots(cluster_).length() / 4;
+  return slots.next_after(last) + skipped * std::max(slots.length(), quorum_delay_ / 8);
 }
 
 SharedBatch LaneWriter::add(const std::vector<Request>& requests) {
   KEELHOLD_ASSERT(!requests.empty());
-  last_batch_at_ = runtime_.now();
-  round_has_batch_ = true;
-  if (unexecuted_.empty()) query_at_ = last_batch_at_ + beat;
+  const Time now = runtime_.now();
+  rhythm_.on_batch(ClockSlots(cluster_, quorum_delay_), now, requests.size());
+  if (unexecuted_.empty()) query_at_ = now + beat;
   SharedBatch batch = unexecuted_.emplace_back(make_batch(header_after(epoch_, end_), requests));
   unexecuted_bytes_ += batch->bytes();
+  if (batch->operations() >= batch->size() + bulk_operations) last_bulk_at_ = now;
   end_ = batch->tip();
   return batch;
 }
@@ -56,8 +70,10 @@ void LaneWriter::on_executed(Place place) {
   if (place <= executed() || place >= next_place()) return;
   executed_ = place.second;
   query_at_ = runtime_.now() + beat;
+  const std::size_t bytes_before = unexecuted_bytes_;
   for (; !unexecuted_.empty() && unexecuted_.front()->id() <= executed_; unexecuted_.pop_front())
     unexecuted_bytes_ -= unexecuted_.front()->bytes();
+  window_.on_executed(bytes_before - unexecuted_bytes_, quorum_delay_, runtime_.now());
 }
 
 std::optional<LaneQuery> LaneWriter::take_query() {

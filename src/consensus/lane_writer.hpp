@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "consensus/context.hpp"
+#include "consensus/lane_window.hpp"
 
 namespace keelhold {
 
@@ -21,12 +22,11 @@ class LaneWriter {
   Place next_place() const { return {epoch_, {end_.run, end_.number + 1}}; }
   Place executed() const { return {epoch_, executed_}; }
 
+  void set_quorum_delay(Duration delay) { quorum_delay_ = delay; }
   // When the lane takes its next batch: `never` while its credit is used up.
   Time next_batch_at() const;
   // The requests fit in one batch. Send the result to every replica, successors too.
   SharedBatch add(const std::vector<Request>& requests);
-  // From the replica of the writer's own seat.
-  void on_cut_now() { round_has_batch_ = false; }
 
   // On the word of f + 1 seats. Returns the batches that were left unexecuted, if `epoch` is new.
   std::vector<SharedBatch> begin_epoch(Epoch epoch);
@@ -58,9 +58,11 @@ class LaneWriter {
   BatchId executed_;
   std::deque<SharedBatch> unexecuted_;  // of this run
   std::size_t unexecuted_bytes_ = 0;
+  LaneWindow window_;
   std::vector<Replica> replicas_;  // by seat
-  Time last_batch_at_;
-  bool round_has_batch_ = false;
+  Duration quorum_delay_{};
+  LaneRhythm rhythm_;
+  Time last_bulk_at_;
   Time query_at_;
   // Set by the job that confirms a forgery. Each run has its own.
   std::shared_ptr<bool> is_held_up_ = std::make_shared<bool>();

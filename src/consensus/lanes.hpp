@@ -1,47 +1,62 @@
 #pragma once
 
-#include "consensus/lane.hpp"
+#include "consensus/batch_authenticator.hpp"
+#include "consensus/gap_fetcher.hpp"
 #include "consensus/lane_shares.hpp"
-#include "consensus/summary_table.hpp"
 
 namespace keelhold {
 
 // Spreads requests without the leader, as Autobahn does. Each lane's writer (LaneWriter) sends its batches to
-// every replica, and each replica tells all, in summaries, which batches it has: synced, and known to be
-// authentic. No writer is trusted, not even this replica's own.
+// every replica, which logs them and finds out whether they are authentic. No writer is trusted, not even
+// this replica's own.
 class Lanes {
  public:
-  Lanes(const Context& context, SummaryTable& summaries, const Tips& executed);
+  Lanes(const Context& context, const SummaryTable& summaries, const Tips& executed);
 
   void restore(const SharedBatch& batch);
   void append_records(std::vector<OrderingRecord>& records) const;
+  // Steady lanes stay so, or a new epoch's first dozen slots would each close on the first batch to come.
+  void go_on_from(const Lanes& earlier);
 
-  // Every batch that is held here lies within `tips`.
-  bool is_all_within(const Tips& tips) const;
+  // Those that have been used in this epoch.
+  const std::map<LaneId, Lane>& all() const { return lanes_; }
+  // The latest time at which the batch at one of these tips was logged.
+  Time last_logged_among(const Tips& tips);
+  // Among the batches held, or executed lately.
+  SharedBatch find(const Tip& tip) const;
 
   void on_batch(const Lease& from, const SharedBatch& batch);
   // The batches to send in reply.
   std::vector<SharedBatch> on_fetch(const FetchBatches& fetch) const;
   LaneReport on_query(const LaneQuery& query) const;
-
   // The outcome of an Effects::RequestCheck.
-  void on_checked(CheckId id, std::optional<u32> forged);
+  void on_checked(CheckId id, std::optional<u32> forged) { authenticator_.on_checked(id, forged, lanes_); }
+
+  // `tips` are well formed. The proof is looked at only where this replica cannot tell by itself.
+  void on_proposed(const Tips& tips, const Summaries& proof, Seat leader);
+  // An honest replica has prepared a block with these tips. `holders` say that they have.
+  void on_prepared(const Tips& tips, SeatSet holders);
   void on_decided(const Block& block);
   void on_executed(const Tips& tips);
-  // Among the batches held, or executed lately.
-  SharedBatch find(const Tip& tip) const;
+  void on_paid(Seat seat, PaidWork work) { shares_.on_paid(seat, work); }
 
-  // Asks for decided batches that are missing. All that a replica does here while it does not vote.
+  // Logs all that a block with these tips would execute now, and returns the last of those records: 0 if it
+  // would execute nothing. Nothing while a batch is missing, or not known to be authentic.
+  std::optional<LogMark> log_through(const Tips& tips);
+
+  // An epoch's first batches were packed again, and have waited already. They wait for no slot, so that seats
+  // which end one epoch after another cannot keep them from being certified.
+  bool is_epoch_young() const { return context_.now() < young_until_; }
+  bool has_steady_lane() const;
+  // When to do something that is done once in a slot of the clock, and was last done at `last`.
+  Time slot_closes_at(Time last) const;
+
+  // Asks for batches that are missing. All that a replica does here while it does not vote.
   Time fill_gaps();
-  // Logs and authenticates batches, and acknowledges them in a summary.
-  Time acknowledge();
+  // Logs and authenticates what the writers have sent.
+  Time poll();
 
  private:
-  struct Check {
-    Tip batch;
-    std::size_t requests = 0;
-  };
-
   Lane& lane_of(LaneId id) { return lanes_.try_emplace(id, Tip{id}).first->second; }
   auto lanes_of(Seat seat) {
     return std::ranges::subrange(lanes_.lower_bound({seat}), lanes_.upper_bound({seat, 255})) |
@@ -49,33 +64,21 @@ class Lanes {
   }
   bool is_writer(const Lease& lease, const Batch& batch) const;
   bool has_room(Seat seat);
+  std::optional<std::vector<Lane::Held*>> batches_through(const Tip& tip);
+  Time log_batches();
   Time log_batches_of(Seat seat);
+  void log(Lane::Held& held);
   Time authenticate(Lane& lane);
-  Time authenticate(Lane::Held& held);
-  std::vector<Seat> checkers_of(Seat owner) const;
-  bool seat_lists(Seat seat, const Tip& tip) const;
-  void check_signatures(Lane::Held& held);
-  LaneAck ack_for(const Lane& lane, std::size_t batches_max) const;
-  bool is_syncing() const;
-  void vouch_for_certified(Summary& summary) const;
-  Time summarise();
-  std::optional<Seat> next_source(const Tip& tip, std::size_t times_asked);
 
   const Context& context_;
-  SummaryTable& summaries_;
-  std::map<LaneId, Lane> lanes_;       // those that have been used in this epoch
+  const SummaryTable& summaries_;
+  std::map<LaneId, Lane> lanes_;
   std::vector<RecentBatches> recent_;  // by seat
   LaneShares shares_;
-
-  Tips acknowledged_;  // the ends of the lanes in the summaries so far
-  u64 summary_serial_ = 0;
-  Time last_summary_at_;
-  LogMark last_logged_ = 0;
-
-  std::vector<Time> excused_until_;  // by seat: it failed to check a batch in time
-  std::map<CheckId, Check> checks_;  // under way
-  Duration check_time_{};            // for a batch; smoothed, queueing included
-  Seat last_source_ = 0;
+  BatchAuthenticator authenticator_;
+  GapFetcher fetcher_;
+  Time young_until_;
+  Time last_logged_at_;
 };
 
 }  // namespace keelhold

@@ -34,17 +34,19 @@ u64 reach_of(const Tips& tips, const Tips& owed, const Tips& proposed) {
 }  // namespace
 
 Duration LeaderMonitor::doubled(Duration base) const {
-  return std::min(base * (1 << failed_views_), timeout_max);
+  return std::min(base * (1 << failed_views_), std::max(base, timeout_max));
 }
 
 // The leader usually gets the same summaries at the same time, and has proposed by then.
 Duration LeaderMonitor::forwarding_wait() const {
-  return Cadence(context_.cluster).incomplete_blocks + context_.gauge.delay();
+  return context_.slots().length() + context_.gauge.delay();
 }
 
-// After the forwarded certificate: a round trip, and the gap that the leader keeps between blocks.
+// After the forwarded certificate: a round trip, and the gap that the leader keeps between blocks, which is
+// at most a short slot. On slow disks, the leader's pipeline may open a sync later than this replica's.
 Duration LeaderMonitor::bound() const {
-  return doubled(forwarding_wait() + context_.gauge.delay() + Cadence(context_.cluster).blocks + slack);
+  const Duration turnaround = context_.gauge.delay() + ClockSlots(context_.cluster).length() + slack;
+  return doubled(std::max(forwarding_wait() + turnaround, disk_delay()));
 }
 
 void LeaderMonitor::go_on_from(const LeaderMonitor& earlier) {
@@ -103,10 +105,14 @@ void LeaderMonitor::notice_view() {
 Time LeaderMonitor::poll(bool expects_blocks) {
   notice_view();
   const Time now = context_.now();
+  own_syncs_.update(context_.effects, now);
   Time wake = never;
   Time deadline = never;
+  suspicion::Reason reason = suspicion::Reason::late_proposal;
   if (!views_.in_view()) {
-    const Duration timeout = new_view_timeout_min + delays_in_new_view_timeout * context_.gauge.delay();
+    reason = suspicion::Reason::late_new_view;
+    const Duration timeout =
+        new_view_timeout_min + delays_in_new_view_timeout * std::max(context_.gauge.delay(), disk_delay());
     deadline = view_seen_at_ + (views_.is_leader_absent() ? Duration{} : doubled(timeout));
     // The leader may be waiting for a quorum of view changes that does without that lease.
     if (!views_.is_leader_absent() && summaries_.is_any_ending(2 * lease_margin)) deadline += silence + beat;
@@ -122,17 +128,21 @@ Time LeaderMonitor::poll(bool expects_blocks) {
       add_grace(proposal_deadline());
       const Tips proposed = agreement_.proposed_tips();
       wake = notice_certificates(proposed);
-      if (is_pipeline_full()) {
+      wait_for_own_syncs();
+      if (is_behind_ || is_pipeline_full()) {
         paused_at_ = now;
       } else {
         wake = std::min(wake, forward_oldest(proposed));
         deadline = add_grace(proposal_deadline());
       }
     }
-    deadline = std::min(deadline, decision_deadline(expects_blocks));
+    if (const Time due = decision_deadline(expects_blocks); due < deadline) {
+      deadline = due;
+      reason = suspicion::Reason::undecided_block;
+    }
   }
   if (deadline > now) return std::min(wake, deadline);
-  views_.complain();
+  views_.suspect_leader(reason);
   return wake;
 }
 
@@ -140,21 +150,42 @@ Time LeaderMonitor::notice_certificates(const Tips& proposed) {
   while (!owed_.empty() && !advances(owed_.front().tips, proposed)) owed_.pop_front();
   if (table_version_seen_ == summaries_.version() || owed_.size() >= certificates_timed) return never;
   const Time now = context_.now();
-  const Time due = table_seen_at_ + Cadence(context_.cluster).blocks;
+  const Time due = table_seen_at_ + context_.slots().min_block_gap();
   if (now < due) return due;
   table_version_seen_ = summaries_.version();
   table_seen_at_ = now;
 
-  // The leader must be able to pass them on in its turn. Whether it needs an ending lease depends on what
-  // faulty seats tell it, so only the backstop holds it to one.
-  Summaries lasting = summaries_.all();
-  std::erase_if(lasting, [&](const SharedSummary& summary) {
-    return summary->endorsement.lease.terms.expires < now + 2 * lease_margin;
-  });
-  Tips tips = certified_tips(context_.cluster, lasting);
-  if (advances(tips, proposed) && (owed_.empty() || advances(tips, owed_.back().tips)))
-    owed_.push_back({std::move(tips), std::move(lasting), now});
+  Summaries certificate = summaries_.all();
+  Tips tips = certified_tips(context_.cluster, certificate);
+  const LogMark last = context_.effects.last_mark();
+  const LogMark syncing = context_.effects.is_synced(last) ? 0 : last;
+  Tips known = proposed;
+  if (!owed_.empty()) raise_tips(known, owed_.back().tips);
+  if (const Time since = owed_since(tips, known); since != never)
+    owed_.push_back({std::move(tips), std::move(certificate), since, syncing});
   return never;
+}
+
+// Summaries reach a follower up to a slot later than the leader, so the clock starts with this replica's own,
+// and at most that long ago. This shortens only the wait before the certificate is forwarded.
+Time LeaderMonitor::owed_since(const Tips& tips, const Tips& known) const {
+  const Time now = context_.now();
+  Time since = never;
+  for (const Tip& tip : tips) {
+    if (tip.id() <= tip_in(known, tip.lane).id()) continue;
+    since = std::min(
+        since, summaries_.seat_lists(context_.seat(), tip) ? summaries_.heard_at(context_.seat()) : now);
+  }
+  return std::max(since, now - context_.slots().length());
+}
+
+// Batches are listed even while every disk stands still, and the leader's reservation then runs out. So a
+// clock starts only once this replica's own disk has the batches.
+void LeaderMonitor::wait_for_own_syncs() {
+  for (Owed& owed : owed_) {
+    if (owed.syncing != 0) owed.since = context_.now();
+    if (context_.effects.is_synced(owed.syncing)) owed.syncing = 0;
+  }
 }
 
 // No leader can propose into a full pipeline, so the clocks stop. But a faulty one can keep it full of blocks
@@ -200,7 +231,8 @@ Time LeaderMonitor::proposal_deadline() const {
 // Replicas that have restarted may be unable to vote on a block. And a leader may let one be decided here,
 // and at too few other seats for it to be attested. Peers tell of their decisions only on the beat.
 Time LeaderMonitor::decision_deadline(bool expects_blocks) {
-  if (expects_blocks && agreement_.decided() >= agreement_.executed() + limits::pipeline_depth) {
+  const bool awaits_execution = agreement_.decided() >= agreement_.executed() + limits::pipeline_depth;
+  if (expects_blocks && (is_behind_ || awaits_execution)) {
     decision_ = {};
     return never;
   }
@@ -209,7 +241,8 @@ Time LeaderMonitor::decision_deadline(bool expects_blocks) {
   const Height reached =
       std::max(std::min(views_.widely_decided(), agreement_.decided()), context_.terms.start);
   const Time since = decision_.update(wanted, reached, context_.now());
-  return since == never ? never : since + 4 * (bound() + beat * (1 << decision_doublings_));
+  return since == never ? never
+                        : since + 4 * (std::max(bound(), disk_delay()) + beat * (1 << decision_doublings_));
 }
 
 Time LeaderMonitor::add_grace(Time deadline) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "consensus/summary_table.hpp"
+#include "consensus/sync_timer.hpp"
 #include "consensus/views.hpp"
 
 namespace keelhold {
@@ -11,9 +12,10 @@ namespace keelhold {
 // sees certified, the leader must propose within bound(). Time spent beyond that draws on a grace that is
 // earned back slowly, and a leader that has used it up is suspected.
 //
-// Only the leader's own part is timed, so slow disks depose nobody. That is enough because a block which
-// f + 1 honest replicas have accepted needs nothing more from the leader (Agreement::adopt). What remains
-// are PBFT's plain timeouts, for a view that does not start and for a block that is never decided.
+// Only the leader's own part is timed, so slow disks depose nobody: the clock stops at a proposal that lacks
+// nothing here but its batches' sync. That is enough because a block which f + 1 honest replicas prepare
+// needs nothing more from the leader (Agreement::adopt). What remains are PBFT's plain timeouts, for a view
+// that does not start and for a block that is never decided.
 class LeaderMonitor {
  public:
   // An honest machine hiccups now and then. So a leader may overrun the bound by this much in all, and earns
@@ -30,12 +32,17 @@ class LeaderMonitor {
 
   // Follows the measured network, and doubles with each view that decides nothing.
   Duration bound() const;
+  Duration disk_delay() const { return own_syncs_.delay(); }
 
   // A new epoch gives nobody fresh grace.
   void go_on_from(const LeaderMonitor& earlier);
 
   // While the backstop finds that blocks take long under honest leaders too, they have longer to be decided.
   void set_decision_doublings(unsigned doublings) { decision_doublings_ = doublings; }
+
+  // A replica that is over a pipeline behind f + 1 others cannot tell what has been proposed, so its clocks
+  // stop. They are not cleared, or a faulty leader would gain from a moment's lag.
+  void set_behind(bool is_behind) { is_behind_ = is_behind; }
 
   // `expects_blocks` is false once this replica has executed the end of the epoch.
   Time poll(bool expects_blocks);
@@ -46,6 +53,7 @@ class LeaderMonitor {
     Tips tips;
     Summaries certificate;
     Time since;
+    LogMark syncing = 0;  // this replica's last record at that time, until it is synced
     bool forwarded = false;
     bool has_had_pause = false;
   };
@@ -70,6 +78,8 @@ class LeaderMonitor {
   void notice_view();
   void notice_leader();
   Time notice_certificates(const Tips& proposed);
+  Time owed_since(const Tips& tips, const Tips& known) const;
+  void wait_for_own_syncs();
   bool is_pipeline_full();
   Time forward_oldest(const Tips& proposed);
   Time proposal_deadline() const;
@@ -80,6 +90,7 @@ class LeaderMonitor {
   SummaryTable& summaries_;
   const Agreement& agreement_;
   Views& views_;
+  SyncTimer own_syncs_;
 
   std::pair<View, bool> view_seen_{View{}, true};
   Time view_seen_at_;
@@ -91,6 +102,7 @@ class LeaderMonitor {
   Time table_seen_at_;
   Height paused_until_executed_;
   std::optional<Time> paused_at_;
+  bool is_behind_ = false;
   Seat graced_;  // whose grace this is
   Duration grace_used_{};
   Time grace_reckoned_at_;

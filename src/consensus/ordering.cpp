@@ -32,10 +32,12 @@ Ordering::Ordering(const Process& process, EffectQueue& effects, EpochTerms term
                    const Tips& tips)
     : context_{process, effects, std::move(terms)},
       summaries_(context_),
+      clock_(context_.cluster),
       lanes_(context_, summaries_, tips),
-      agreement_(context_, executed),
+      summariser_(context_, summaries_, lanes_, tips),
+      agreement_(context_, lanes_, summariser_, executed),
       views_(context_, agreement_),
-      proposer_(context_, summaries_, lanes_, agreement_),
+      proposer_(context_, summaries_, clock_, lanes_, agreement_),
       monitor_(context_, summaries_, agreement_, views_) {
   agreement_.on_executed(executed, tips);
 }
@@ -57,6 +59,15 @@ void Ordering::append_records(std::vector<OrderingRecord>& records) const {
   if (!closed_) lanes_.append_records(records);
 }
 
+void Ordering::go_on_from(const Ordering& earlier) {
+  monitor_.go_on_from(earlier.monitor_);
+  lanes_.go_on_from(earlier.lanes_);
+  clock_ = earlier.clock_;
+  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
+    if (terms().roster[seat] != earlier.terms().roster[seat]) clock_.on_handover(seat, terms().roster[seat]);
+  }
+}
+
 void Ordering::on_message(const Lease& from, const OrderingMessage& message) {
   if (const auto* batch = std::get_if<SharedBatch>(&message)) {
     if (!closed_) lanes_.on_batch(from, *batch);
@@ -66,7 +77,7 @@ void Ordering::on_message(const Lease& from, const OrderingMessage& message) {
   const Seat seat = from.terms.seat;
   if (!voting_ || !terms().has_member(from) || seat == context_.seat()) return;
   std::visit(Overloaded{
-                 [&](const SharedSummary& summary) { summaries_.on_summary(from, summary); },
+                 [&](const SharedSummary& summary) { on_summary(from, summary); },
                  [&](const Proposal& proposal) { on_proposal(from, proposal); },
                  [&](const Prepare& prepare) { agreement_.on_prepare(from, prepare); },
                  [&](const Commit& commit) { agreement_.on_commit(from, commit); },
@@ -76,23 +87,48 @@ void Ordering::on_message(const Lease& from, const OrderingMessage& message) {
                  [&](const Progress& progress) { views_.on_progress(seat, progress); },
                  [&](const Reminder& reminder) { proposer_.on_reminder(seat, reminder); },
                  [](const SharedBatch& /*taken above*/) {},
-                 [](const FetchBatches& /*served by the replica, within the asker's allowance*/) {},
-                 [](const LaneQuery& /*the same*/) {},
+                 [&](const FetchBatches& fetch) { proposer_.on_fetch(seat, fetch); },
+                 [](const LaneQuery& /*served by the replica, as fetches are*/) {},
                  [](const LaneReport& /*for a writer*/) {},
-                 [](const CutNow& /*the same*/) {},
              },
              message);
 }
 
+void Ordering::on_heartbeat(const LeaseTerms& from, Time sent) {
+  if (from.seat != context_.seat() && from.incarnation > terms().roster[from.seat])
+    clock_.on_successors_reading(from.seat, from.incarnation, sent, context_.now());
+}
+
+void Ordering::on_summary(const Lease& from, const SharedSummary& summary) {
+  clock_.on_reading(from.terms.seat, summary->summary.time, context_.now());
+  summaries_.on_summary(from, summary);
+}
+
+// As far as can be told without its batches.
+bool Ordering::is_acceptable(const Proposal& proposal) const {
+  const Block& block = proposal.block;
+  const Cluster& cluster = context_.cluster;
+  // A run's first batch names the zero digest as its parent, and could not follow an opening with another.
+  const auto is_spoiled_opening = [](const Tip& tip) { return tip.number == 0 && tip.digest != Digest{}; };
+  return block.leader == context_.terms.leader_of(proposal.view) && block.deputy < cluster.seats() &&
+         block.deputy != block.leader && block.time >= context_.now() - BlockClock::max_age &&
+         is_well_formed(cluster, block.tips) && std::ranges::none_of(block.tips, is_spoiled_opening);
+}
+
 void Ordering::on_proposal(const Lease& from, const Proposal& proposal) {
   if (from.terms.seat != terms().leader_of(proposal.view)) return;
-  const Ballot ballot = ballot_of(proposal.view, proposal.block);
-  agreement_.on_prepare(from, {ballot, proposal.signature});
-  if (!agreement_.awaits(proposal) || !proposer_.is_justified(proposal)) return;
-  // The lock would check it anyway. Checked first, it makes two accepted blocks proof against the leader.
-  if (!context_.verifier.is_genuine({from, proposal.signature}, digest_of(ballot))) return;
-  agreement_.on_proposal(from, proposal);
-  context_.send_to_writers(context_.seat(), CutNow{terms().epoch});
+  const SignedBallot proposer{
+      ballot_of(proposal.view, proposal.block), {from, proposal.signature}, proposal.is_vote};
+  if (proposal.is_vote) agreement_.on_prepare(from, {proposer.ballot, proposal.signature});
+  if (agreement_.awaits(proposal)) {
+    if (!is_acceptable(proposal)) return;
+    // This makes two accepted blocks proof against the leader.
+    if (!context_.verifier.is_genuine(proposer.endorsement, proposer.subject())) return;
+    agreement_.on_proposal(proposal, proposer);
+  } else if (!agreement_.on_repeated_proposal(proposer)) {
+    return;
+  }
+  if (!closed_) lanes_.on_proposed(proposal.block.tips, proposal.summaries, from.terms.seat);
 }
 
 void Ordering::remind_leader(Summaries certificate) {
@@ -107,13 +143,14 @@ void Ordering::on_executed(Height height, const Tips& tips) {
 }
 
 Time Ordering::poll() {
-  Time wake = closed_ ? never : lanes_.fill_gaps();
-  if (!voting_) return wake;
-  if (!closed_) wake = std::min(wake, lanes_.acknowledge());
+  if (!voting_) return closed_ ? never : lanes_.fill_gaps();
+  Time wake = closed_ ? never : lanes_.poll();
+  if (!closed_) wake = std::min(wake, summariser_.poll(views_.leader()));
   wake = std::min(wake, views_.poll());
   if (!closed_ && views_.leader() == context_.seat()) wake = std::min(wake, proposer_.poll(views_.view()));
-  agreement_.poll();
-  if (agreement_.has_leader_equivocated()) views_.complain();
+  wake = std::min(wake, agreement_.poll());
+  if (!closed_) wake = std::min(wake, lanes_.fill_gaps());
+  if (agreement_.has_leader_equivocated()) suspect_leader(suspicion::Reason::equivocation);
   return std::min(wake, monitor_.poll(!closed_));
 }
 

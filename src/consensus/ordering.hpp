@@ -27,15 +27,17 @@ class Ordering {
   // This replica has executed the epoch's last block. It goes on voting, since others may need its votes to
   // get there too, but orders nothing new.
   void close() { closed_ = true; }
-  void go_on_from(const Ordering& earlier) { monitor_.go_on_from(earlier.monitor_); }
-  // About a leader that is proved faulty, or has gone.
-  void complain() { views_.complain(); }
+  void go_on_from(const Ordering& earlier);
+  void suspect_leader(suspicion::Reason reason) { views_.suspect_leader(reason); }
   void set_decision_doublings(unsigned doublings) { monitor_.set_decision_doublings(doublings); }
+  void set_behind(bool is_behind) { monitor_.set_behind(is_behind); }
   // Hands the leader a certificate, even if that is this replica.
   void remind_leader(Summaries certificate);
 
   // The message is of this epoch, and `from` is the live lease of the replica whose link it came over.
   void on_message(const Lease& from, const OrderingMessage& message);
+  // From any replica.
+  void on_heartbeat(const LeaseTerms& from, Time sent);
   void on_executed(Height height, const Tips& tips);
 
   Time poll();
@@ -46,13 +48,18 @@ class Ordering {
   const Agreement& agreement() const { return agreement_; }
   const Views& views() const { return views_; }
   Duration leader_bound() const { return monitor_.bound(); }
+  Duration disk_delay() const { return monitor_.disk_delay(); }
 
  private:
+  void on_summary(const Lease& from, const SharedSummary& summary);
+  bool is_acceptable(const Proposal& proposal) const;
   void on_proposal(const Lease& from, const Proposal& proposal);
 
   Context context_;
   SummaryTable summaries_;
+  BlockClock clock_;
   Lanes lanes_;
+  Summariser summariser_;
   Agreement agreement_;
   Views views_;
   Proposer proposer_;

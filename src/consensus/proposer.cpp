@@ -3,99 +3,141 @@
 #include "protocol/limits.hpp"
 
 namespace keelhold {
+namespace {
 
-bool Proposer::is_justified(const Proposal& proposal) const {
-  const Block& block = proposal.block;
-  const Cluster& cluster = context_.cluster;
-  return block.leader == context_.terms.leader_of(proposal.view) && block.deputy < cluster.seats() &&
-         block.deputy != block.leader && summaries_.is_certificate(proposal.summaries) &&
-         block.tips == certified_tips(cluster, proposal.summaries) &&
-         block.time == agreed_time(cluster, proposal.summaries);
+// Its lease is still live when a follower gets it, whatever that one's clock.
+bool is_lasting(const SignedSummary& summary, Time now) {
+  return summary.endorsement.lease.terms.expires >= now + lease_margin;
 }
+
+}  // namespace
 
 Time Proposer::poll(View view) {
   if (view != view_) {
     view_ = view;
     proposed_.clear();
-    draft_.reset();
-    table_version_seen_ = 0;
+    last_tried_ = {};
   }
   const auto height = agreement_.next_height();
   if (!height) return never;
+  const Time now = context_.now();
+  const ClockSlots slots = context_.slots();
   // A block takes about two round trips. Spread over that, the pipeline never fills in a burst.
-  const Duration gap = std::max<Duration>(Cadence(context_.cluster).blocks,
-                                          2 * context_.gauge.delay() / limits::pipeline_depth);
+  const Duration gap =
+      std::max<Duration>(slots.min_block_gap(), 2 * context_.gauge.delay() / limits::pipeline_depth);
+  if (now < proposed_at_ + gap) return proposed_at_ + gap;
   raise_tips(proposed_, agreement_.decided_tips());
-  if (!draft_) {
-    if (context_.now() < drafted_at_ + gap) return drafted_at_ + gap;
-    const Time impatient_at = drafted_at_ + Cadence(context_.cluster).incomplete_blocks;
-    const bool is_patient = context_.now() < impatient_at;
-    // In turns, so that neither a stream of reminders nor the lack of them can hold a lane back.
-    reminder_first_ = !reminder_first_;
-    const bool drafted = reminder_first_ ? draft_from_reminder() || draft_from_table(is_patient)
-                                         : draft_from_table(is_patient) || draft_from_reminder();
-    if (!drafted) return is_patient ? impatient_at : never;
-    drafted_at_ = context_.now();
-  }
-  if (!context_.effects.is_checked(draft_->check)) return never;
-  propose(*height, summaries_.presentable(std::exchange(draft_, std::nullopt)->summaries));
-  context_.send_to_writers(context_.seat(), CutNow{context_.terms.epoch});
-  return context_.now();
+  // A batch that missed its slot's block goes with the next slot's, unless that takes longer than this.
+  const Time impatient_at = table_drafted_at_ + slots.length() * 5 / 4;
+  const bool is_patient = now < impatient_at && lanes_.has_steady_lane();
+  // In turns, so that neither a stream of reminders nor the lack of them can hold a lane back.
+  std::optional<Draft> draft = reminder_first_ ? draft_from_reminder() : std::nullopt;
+  if (!draft) draft = draft_from_table(is_patient);
+  if (!draft) draft = draft_from_reminder();
+  if (!draft) return is_patient ? impatient_at : never;
+  reminder_first_ = !reminder_first_;
+  proposed_at_ = now;
+  propose(*height, std::move(*draft));
+  return now + gap;
 }
 
-bool Proposer::draft_from_table(bool must_be_complete) {
-  if (table_version_seen_ == summaries_.version()) return false;
-  if (must_be_complete) {
-    if (std::exchange(incomplete_version_, summaries_.version()) == summaries_.version()) return false;
-    Tips tips = certified_tips(context_.cluster, summaries_.all());
-    raise_tips(tips, proposed_);
-    if (!lanes_.is_all_within(tips)) return false;
+std::optional<Proposer::Draft> Proposer::draft_from_table(bool needs_new_slot) {
+  const std::tuple inputs(summaries_.version(), context_.effects.last_mark(), needs_new_slot);
+  if (std::exchange(last_tried_, inputs) == inputs) return std::nullopt;
+  // A bad signature takes its summary out of the table.
+  for (Seat attempt = 0; attempt < context_.cluster.seats(); ++attempt) {
+    Summaries all = summaries_.all();
+    Tips tips = unproposed(provable_tips(all));
+    const bool is_new_slot = lanes_.last_logged_among(tips) > slot_logged_at_ + context_.slots().length() / 4;
+    if (tips.empty() || (needs_new_slot && !is_new_slot)) break;
+    Summaries proof = choose_proof(tips, std::move(all));
+    if (summaries_.presentable(proof).size() < proof.size()) continue;
+    table_drafted_at_ = context_.now();
+    return Draft{std::move(tips), std::move(proof)};
   }
-  table_version_seen_ = summaries_.version();
-  auto summaries = worth_quoting(summaries_.all());
-  if (summaries) draft(std::move(*summaries));
-  return summaries.has_value();
+  return std::nullopt;
 }
 
 // A faulty seat may have shown other replicas a summary that it hides from the leader. It may also send
 // reminders without end, so signatures are checked last, and a forger rests.
-bool Proposer::draft_from_reminder() {
+//
+// A lease in a reminder may have ended, so that the leader never refuses what a follower with another clock
+// holds it to. But f + 1 of its authors must still be running: a batch that was only listed does not outlive
+// a power cut, and a block with it would never be prepared.
+std::optional<Proposer::Draft> Proposer::draft_from_reminder() {
   for (std::size_t step = 0; step < reminders_.size(); ++step) {
     last_reminder_ = static_cast<Seat>((last_reminder_ + 1U) % reminders_.size());
     Reminded& from = reminders_[last_reminder_];
-    Summaries shown = std::exchange(from.summaries, {});
+    const Summaries shown = std::exchange(from.summaries, {});
     if (context_.now() < from.rests_until || !summaries_.could_be_certificate(shown)) continue;
-    auto certificate = worth_quoting(std::move(shown));
-    if (!certificate) continue;
-    if (summaries_.are_signed(*certificate)) {
-      draft(std::move(*certificate));
-      return true;
-    }
+    Summaries current = shown;
+    std::erase_if(current, [&](const SharedSummary& one) { return !summaries_.is_by_current_process(*one); });
+    Tips tips = unproposed(certified_tips(context_.cluster, shown));
+    std::erase_if(tips, [&](const Tip& tip) {
+      return vouchers_among(current, tip).count() < context_.cluster.weak_quorum();
+    });
+    if (tips.empty()) continue;
+    const auto is_genuine = [&](const SharedSummary& one) {
+      return context_.verifier.is_genuine(one->endorsement, digest_of(one->summary));
+    };
+    if (std::ranges::all_of(shown, is_genuine)) return Draft{tips, choose_proof(tips, std::move(current))};
     from.rests_until = context_.now() + beat;
   }
-  return false;
+  return std::nullopt;
 }
 
-// Those that may be passed on, if they certify something new.
-std::optional<Summaries> Proposer::worth_quoting(Summaries summaries) const {
-  Summaries lasting = summaries_.lasting(std::move(summaries), lease_margin);
-  if (!advances(certified_tips(context_.cluster, lasting), proposed_)) return std::nullopt;
-  return lasting;
+Tips Proposer::provable_tips(const Summaries& summaries) const {
+  Tips tips = certified_tips(context_.cluster, summaries);
+  Summaries lasting = summaries;
+  std::erase_if(lasting, [now = context_.now()](const SharedSummary& one) { return !is_lasting(*one, now); });
+  for (const auto& [id, lane] : lanes_.all()) {
+    if (!sender_.can_carry_lanes_of(id.seat)) continue;
+    for (const Lane::Held* held : lane.chain() | std::views::reverse) {
+      const Tip tip = held->batch->tip();
+      // One that is not logged is beyond its seat's quota here, or belongs to the next slot.
+      if (held->logged == 0 || vouchers_among(lasting, tip).count() < context_.cluster.weak_quorum())
+        continue;
+      raise_tips(tips, {tip});
+      break;
+    }
+  }
+  return tips;
 }
 
-void Proposer::draft(Summaries summaries) {
-  std::vector<SignedClaim> claims;
-  for (const SharedSummary& one : summaries) claims.push_back({one->endorsement, digest_of(one->summary)});
-  draft_.emplace(Draft{std::move(summaries), context_.check_ahead(std::move(claims))});
+Tips Proposer::unproposed(Tips tips) const {
+  std::erase_if(tips, [&](const Tip& tip) { return tip.id() <= tip_in(proposed_, tip.lane).id(); });
+  return tips;
 }
 
-void Proposer::propose(Height height, Summaries certificate) {
-  Tips tips = certified_tips(context_.cluster, certificate);
-  if (!advances(tips, proposed_)) return;
-  raise_tips(proposed_, tips);
-  const Time time = agreed_time(context_.cluster, certificate);
-  agreement_.propose({context_.terms.epoch, height, time, context_.seat(), deputy(), std::move(tips)},
-                     std::move(certificate));
+// As few as will do, since each costs a check. This replica's own is free.
+Summaries Proposer::choose_proof(const Tips& tips, Summaries summaries) const {
+  std::array<std::size_t, limits::seats> tips_vouched_for{};
+  for (const SharedSummary& one : summaries) {
+    for (const Tip& tip : tips)
+      tips_vouched_for[one->endorsement.seat()] += vouches_for(one->summary, tip) ? 1 : 0;
+  }
+  std::ranges::sort(summaries, std::greater{}, [&, now = context_.now()](const SharedSummary& one) {
+    const Seat seat = one->endorsement.seat();
+    return std::tuple(is_lasting(*one, now), seat == context_.seat(), tips_vouched_for[seat], seat);
+  });
+  Summaries proof;
+  for (const SharedSummary& one : summaries) {
+    const auto needs_it = [&](const Tip& tip) {
+      return vouches_for(one->summary, tip) &&
+             vouchers_among(proof, tip).count() < context_.cluster.weak_quorum();
+    };
+    if (std::ranges::any_of(tips, needs_it)) proof.push_back(one);
+  }
+  return proof;
+}
+
+void Proposer::propose(Height height, Draft draft) {
+  const Block block{context_.terms.epoch, height,   clock_.date(context_.now()),
+                    context_.seat(),      deputy(), std::move(draft.tips)};
+  lanes_.on_proposed(block.tips, draft.proof, context_.seat());
+  sender_.send(agreement_.propose(block, std::move(draft.proof)), proposed_);
+  raise_tips(proposed_, block.tips);
+  slot_logged_at_ = std::max(slot_logged_at_, lanes_.last_logged_among(block.tips));
 }
 
 // The next seat that is evidently at work.

@@ -8,8 +8,6 @@ void SummaryTable::on_summary(const Lease& from, SharedSummary summary) {
   Author& author = seats_[from.terms.seat];
   if (summary->endorsement.lease != from || author.signs_badly == from.terms.key) return;
   if (!is_well_formed(context_.cluster, summary->summary)) return;
-  author.heard.push_front(digest_of(summary->summary));
-  if (author.heard.size() > digests_kept) author.heard.pop_back();
   const bool same_process = author.newest && author.newest->endorsement.lease == from;
   if (same_process && summary->summary.serial <= author.newest->summary.serial) return;
   author.newest = std::move(summary);
@@ -19,7 +17,13 @@ void SummaryTable::on_summary(const Lease& from, SharedSummary summary) {
 
 const Summary* SummaryTable::newest(Seat seat) const {
   const SharedSummary& newest = seats_[seat].newest;
-  return newest && context_.now() < newest->endorsement.lease.terms.expires ? &newest->summary : nullptr;
+  const bool is_live = newest && !context_.verifier.has_ended(newest->endorsement.lease, context_.now());
+  return is_live ? &newest->summary : nullptr;
+}
+
+bool SummaryTable::seat_lists(Seat seat, const Tip& tip) const {
+  const Summary* summary = newest(seat);
+  return summary != nullptr && lists(*summary, tip);
 }
 
 Summaries SummaryTable::all() const {
@@ -38,25 +42,19 @@ bool SummaryTable::is_any_ending(Duration margin) const {
   });
 }
 
-Summaries SummaryTable::lasting(Summaries summaries, Duration margin) const {
-  const Time now = context_.now();
-  const auto is_ending = [&](const SharedSummary& summary) {
-    return summary->endorsement.lease.terms.expires < now + margin;
-  };
-  if (std::ranges::none_of(summaries, is_ending)) return summaries;
-  std::vector<Time> ends;  // of the lease that each seat can be counted on for
-  for (const Author& author : seats_) {
-    const bool has_gone = std::max(author.heard_at, began_) + silence < now;
-    // A seat that talks, and gives nothing that can be passed on, is no more use than a silent one.
-    const bool is_useless = !author.newest && author.heard_at != Time{};
-    const Time end = author.newest ? author.newest->endorsement.lease.terms.expires : never;
-    ends.push_back(has_gone || is_useless || author.signs_badly ? Time{} : end);
+SeatSet SummaryTable::vouchers(const Tip& tip, const Summaries& shown) const {
+  SeatSet seats = vouchers_among(all(), tip);
+  if (shown.size() > context_.cluster.seats()) return seats;
+  for (const SharedSummary& one : shown) {
+    if (seats.count() >= context_.cluster.weak_quorum()) break;
+    if (!could_be_a_members(*one) || seats[one->endorsement.seat()]) continue;
+    if (!vouches_for(one->summary, tip)) continue;
+    // An honest leader has checked them all.
+    if (!context_.verifier.is_genuine(one->endorsement, digest_of(one->summary))) break;
+    if (!context_.verifier.has_ended(one->endorsement.lease, context_.now()))
+      seats.set(one->endorsement.seat());
   }
-  const Time needed = nth_highest(std::move(ends), context_.cluster.quorum());
-  std::erase_if(summaries, [&](const SharedSummary& summary) {
-    return is_ending(summary) && summary->endorsement.lease.terms.expires < needed;
-  });
-  return summaries;
+  return seats;
 }
 
 Summaries SummaryTable::presentable(Summaries summaries) {
@@ -64,8 +62,7 @@ Summaries SummaryTable::presentable(Summaries summaries) {
     const Endorsement& endorsement = summary->endorsement;
     if (is_signed(*summary)) return false;
     Author& author = seats_[endorsement.seat()];
-    // An honest lease may run out. Any other flaw shows that the member is faulty, or superseded, for good.
-    if (context_.now() < endorsement.lease.terms.expires) author.signs_badly = endorsement.lease.terms.key;
+    author.signs_badly = endorsement.lease.terms.key;
     if (author.newest && author.newest->endorsement.lease == endorsement.lease) author.newest.reset();
     return true;
   });
@@ -75,28 +72,17 @@ Summaries SummaryTable::presentable(Summaries summaries) {
 bool SummaryTable::could_be_certificate(const Summaries& summaries) const {
   return summaries.size() >= context_.cluster.quorum() &&
          is_increasing(summaries, [](const auto& summary) { return summary->endorsement.seat(); }) &&
-         std::ranges::all_of(summaries, [&](const SharedSummary& one) {
-           return context_.terms.has_member(one->endorsement.lease) &&
-                  one->summary.epoch == context_.terms.epoch &&
-                  is_well_formed(context_.cluster, one->summary);
-         });
+         std::ranges::all_of(summaries, [&](const SharedSummary& one) { return could_be_a_members(*one); });
 }
 
-bool SummaryTable::is_certificate(const Summaries& summaries) const {
-  if (!could_be_certificate(summaries)) return false;
-  for (const SharedSummary& summary : summaries) {
-    const Endorsement& endorsement = summary->endorsement;
-    const Digest digest = digest_of(summary->summary);
-    const auto& heard = seats_[endorsement.seat()].heard;
-    const bool heard_directly =
-        newest(endorsement.seat()) != nullptr && std::ranges::find(heard, digest) != heard.end();
-    if (!heard_directly && !is_signed(*summary)) return false;
-  }
-  return true;
+bool SummaryTable::is_by_current_process(const SignedSummary& summary) const {
+  const Seat seat = summary.endorsement.seat();
+  return newest(seat) != nullptr && seats_[seat].newest->endorsement.lease == summary.endorsement.lease;
 }
 
-bool SummaryTable::are_signed(const Summaries& summaries) const {
-  return std::ranges::all_of(summaries, [&](const SharedSummary& summary) { return is_signed(*summary); });
+bool SummaryTable::could_be_a_members(const SignedSummary& one) const {
+  return context_.terms.has_member(one.endorsement.lease) && one.summary.epoch == context_.terms.epoch &&
+         is_well_formed(context_.cluster, one.summary);
 }
 
 // Whether a lease is too long is for its holder's links to judge: two honest clocks may differ on that.

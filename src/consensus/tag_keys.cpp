@@ -9,9 +9,9 @@ constexpr std::size_t gateways_per_sweep = 64;
 
 bool TagKeys::authenticates(const Request& request, const Digest& digest) const {
   const auto* tagged = std::get_if<GatewayRequest>(&request);
-  if (tagged == nullptr || tagged->order.gateway >= by_gateway_.size()) return false;
-  const Shared& shared = by_gateway_[tagged->order.gateway];
-  return shared.key && shared.gateway == tagged->order.key &&
+  if (tagged == nullptr || tagged->command.gateway >= by_gateway_.size()) return false;
+  const Shared& shared = by_gateway_[tagged->command.gateway];
+  return shared.key && shared.gateway == tagged->command.key &&
          is_tagged(cluster_, *tagged, digest, identity_.seat(), *shared.key);
 }
 

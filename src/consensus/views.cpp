@@ -32,8 +32,11 @@ bool Views::is_leader_absent() const {
          std::max(members_[leader()].heard_at, began_) + patience < context_.now();
 }
 
-void Views::complain() {
+void Views::suspect_leader(suspicion::Reason reason) {
   if (wish_ > view_) return;
+  context_.runtime.info("suspects seat {}, which leads view {} of epoch {}: {}", leader(), view_,
+                        context_.terms.epoch, suspicion::reason_names[index_of(reason)]);
+  reason_ = reason;
   wish_ = view_ + 1;
   announce();
   follow_wishes();
@@ -65,6 +68,7 @@ void Views::follow_wishes() {
 }
 
 void Views::enter(View view) {
+  ++leader_changes_[index_of(std::exchange(reason_, suspicion::Reason::joined_others))];
   restore(view);
   entry_logged_ = context_.effects.persist(EnteredView{context_.terms.epoch, view});
   context_.runtime.info("epoch {}: view {}, led by seat {}", context_.terms.epoch, view, leader());

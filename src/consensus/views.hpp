@@ -1,6 +1,7 @@
 #pragma once
 
 #include "consensus/agreement.hpp"
+#include "protocol/suspicion.hpp"
 
 namespace keelhold {
 
@@ -22,8 +23,10 @@ class Views {
 
   // Nothing has come from the leader for several beats.
   bool is_leader_absent() const;
-  void complain();
+  // Asks for the next view, unless it has already.
+  void suspect_leader(suspicion::Reason reason);
   bool has_complained() const { return wish_ > view_; }
+  const suspicion::Counts& leader_changes() const { return leader_changes_; }
 
   void on_progress(Seat from, const Progress& progress);
   void on_view_change(Seat from, const SignedViewChange& change);
@@ -56,6 +59,8 @@ class Views {
   Agreement& agreement_;
   View view_;
   View wish_;
+  suspicion::Reason reason_ = suspicion::Reason::joined_others;  // for leaving this view
+  suspicion::Counts leader_changes_{};
   bool in_view_ = true;
   LogMark entry_logged_ = 0;
   std::optional<SignedViewChange> own_change_;

@@ -1,12 +1,16 @@
 // A name says whose word it is. keelhold_replica_*, keelhold_door_* and keelhold_vault_* are a sandboxed
-// process's own, and may be lies. The rest with a `seat` are that seat's warden's and agents'. Those without
-// take f + 1 seats.
+// process's own, and may be lies. The rest with a `seat` are that seat's warden's and agents'. Those without,
+// and keelhold_observed_*, take f + 1 seats.
 
+#include "cluster/releases.hpp"
 #include "console/pages.hpp"
 #include "os/metrics.hpp"
+#include "protocol/suspicion.hpp"
 
 namespace keelhold {
 namespace {
+
+constexpr std::string_view alarm_help = "An alarm that is raised";
 
 void add_cluster(const Overview& overview, MetricsPage& page) {
   page.gauge("keelhold_tolerated_faults", "f, of the 3f+1 seats", {}, overview.cluster().f());
@@ -29,6 +33,51 @@ void add_cluster(const Overview& overview, MetricsPage& page) {
   }
 }
 
+void add_diagnosis(const Diagnosis& diagnosis, MetricsPage& page) {
+  page.gauge("keelhold_spare_seats", "How many more seats can be lost before payments stop", {},
+             diagnosis.spare_seats);
+  page.gauge("keelhold_spare_healthy_seats", "The same before payments wait for a seat in trouble", {},
+             diagnosis.spare_healthy_seats);
+  for (const MemberId member : diagnosis.flooders) {
+    page.gauge("keelhold_alarm", alarm_help,
+               {{"member", std::to_string(member)}, {"name", alarm_for_flooder(member).name}}, 1);
+  }
+  for (std::size_t number = 0; number < diagnosis.seats.size(); ++number) {
+    const SeatHealth& health = diagnosis.seats[number];
+    const MetricsPage::Labels seat{{"seat", std::to_string(number)}};
+    if (health.sync)
+      page.gauge("keelhold_observed_sync_seconds", "How long the seat's syncs take", seat,
+                 in_seconds(*health.sync));
+    if (health.delay) {
+      page.gauge("keelhold_observed_delay_seconds", "How long its replica takes to get to a message", seat,
+                 in_seconds(*health.delay));
+    }
+    if (health.blocks_behind) {
+      page.gauge("keelhold_observed_blocks_behind", "How far its replica lags, if by over 2 s", seat,
+                 *health.blocks_behind);
+    }
+    if (health.loss) {
+      page.gauge("keelhold_observed_packet_loss_ratio", "What its links with other seats lose", seat,
+                 *health.loss);
+    }
+  }
+}
+
+void add_ledger(const Overview& overview, MetricsPage& page) {
+  for (const auto& [kind, rate] : overview.entry_rates().rates())
+    page.gauge("keelhold_entry_rate", "Entries in the last second", {{"kind", std::string(kind)}}, rate);
+  const std::optional<LedgerReport> ledger = ledger_of(overview.seats());
+  if (!ledger) return;
+  page.gauge("keelhold_ledger_version", "The version that the operators have set", {}, ledger->version);
+  page.gauge("keelhold_open_window", "The number of the settlement window that is open", {},
+             ledger->open_window);
+  page.gauge("keelhold_unsettled_windows", "Windows that are closed, and not settled", {},
+             ledger->unsettled_windows);
+  page.gauge("keelhold_members", "Members of the ledger", {}, ledger->members);
+  page.gauge("keelhold_suspended_members", "Those of them that are suspended", {}, ledger->suspended_members);
+  page.gauge("keelhold_open_holds", "Holds that have not ended", {}, ledger->open_holds);
+}
+
 // No label names an incarnation, so the series do not grow in number with the rebuilds.
 class SeatMetrics {
  public:
@@ -37,7 +86,7 @@ class SeatMetrics {
   void add(Time asked) {
     page_.gauge("keelhold_warden_up", "Whether the warden answers", labels(), seat_.answered);
     for (const Alarm& alarm : status_.alarms) {
-      page_.gauge("keelhold_alarm", "An alarm that is raised", labels({{"name", alarm.name}}), 1);
+      page_.gauge("keelhold_alarm", alarm_help, labels({{"name", alarm.name}}), 1);
     }
     page_.gauge("keelhold_replica_voting", "Whether it is known to vote", labels(),
                 voter_of(seat_) != nullptr);
@@ -93,6 +142,8 @@ class SeatMetrics {
     page_.counter("keelhold_doors_rebuilt_total", "Doors rebuilt", seat, status_.door_rebuilds);
     page_.gauge("keelhold_vault_complete", "Whether the seat's store holds all of the history", seat,
                 status_.history_complete);
+    if (const auto version = newest_version_of(seat_))
+      page_.gauge("keelhold_newest_version", "That every process of the seat can run", seat, *version);
     if (!status_.last_rebuild) return;
     page_.gauge("keelhold_last_rebuild_seconds", "From the last successor's start to its first vote", seat,
                 in_seconds(*status_.last_rebuild));
@@ -137,6 +188,12 @@ class SeatMetrics {
     page_.gauge("keelhold_replica_executed_height", "The last block executed", seat, report.executed.value);
     page_.gauge("keelhold_replica_leader_bound_seconds", "How long it lets the leader take", seat,
                 in_seconds(report.leader_bound));
+    const std::size_t reasons = std::min(suspicion::reason_names.size(), report.leader_changes.size());
+    for (std::size_t reason = 0; reason < reasons; ++reason) {
+      page_.counter("keelhold_replica_leader_changes_total", "Views that it has left, by its own reason",
+                    labels({{"reason", std::string(suspicion::reason_names[reason])}}),
+                    report.leader_changes[reason]);
+    }
     page_.gauge("keelhold_replica_witnesses", "The witnesses that it was given", seat, report.disk.witnesses);
     page_.gauge("keelhold_replica_unreached_witnesses",
                 "Those of them that have been out of its reach for 5 s", seat,
@@ -199,6 +256,8 @@ Page metrics_page(const Overview& overview) {
   page.gauge("keelhold_survey_timestamp_seconds", "When the console last asked the wardens", {},
              seconds_between({}, overview.time()));
   add_cluster(overview, page);
+  add_diagnosis(overview.diagnosis(), page);
+  add_ledger(overview, page);
   for (const SeatSurvey& seat : overview.seats()) SeatMetrics(seat, page).add(overview.time());
   return {MetricsPage::content_type, page.text()};
 }

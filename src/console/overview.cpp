@@ -49,30 +49,6 @@ void tame(SeatSurvey& seat) {
 
 }  // namespace
 
-const ReplicaReport* voter_of(const SeatSurvey& seat) {
-  const auto votes = [](const DiskStatus& disk) {
-    return disk.replica && disk.replica->phase == ReplicaPhase::voting;
-  };
-  const WardenStatus& status = seat.status;
-  if (status.successor && votes(*status.successor)) return &*status.successor->replica;
-  return votes(status.incumbent) ? &*status.incumbent.replica : nullptr;
-}
-
-std::vector<EntryPoint> entry_points_of(const SeatSurvey& seat) {
-  std::vector<EntryPoint> points;
-  const DiskStatus& incumbent = seat.status.incumbent;
-  if (seat.config.settings.doors == 0 && incumbent.replica)
-    points.push_back({incumbent, incumbent.replica->door});
-  for (const DoorStatus& door : seat.status.doors) {
-    if (door.process.door) points.push_back({door.process, *door.process.door});
-  }
-  return points;
-}
-
-double seconds_between(Time earlier, Time later) {
-  return in_seconds(later.time_since_epoch()) - in_seconds(earlier.time_since_epoch());
-}
-
 Overview::Overview(const Cluster& cluster)
     : cluster_(cluster), verifier_(cluster), heard_(cluster.seats()), stages_(cluster.seats()) {}
 
@@ -80,6 +56,9 @@ void Overview::add(Survey survey, Time asked) {
   const Duration elapsed = asked - std::exchange(time_, asked);
   seats_ = std::move(survey.seats);
   for (SeatSurvey& seat : seats_) tame(seat);
+  diagnosis_ = diagnose(seats_);
+  add_alarms(diagnosis_, seats_);
+  entry_rates_.add(seats_, elapsed);
   points_.push_back({asked, follow_progress(elapsed), ranked_p99()});
   for (const SeatSurvey& seat : seats_) follow_stages(seat);
   for (const SeatSurvey& seat : seats_) follow_evidence(seat);

@@ -3,7 +3,8 @@
 #include <deque>
 #include <map>
 
-#include "cluster/survey.hpp"
+#include "cluster/diagnosis.hpp"
+#include "console/entry_rates.hpp"
 #include "console/recent_stages.hpp"
 #include "protocol/evidence.hpp"
 
@@ -61,6 +62,10 @@ class Overview {
   // For how long f + 1 seats' doors have each left some request unanswered. Replicas vote on through a stall.
   Duration stalled_for() const;
 
+  // Its alarms are among those of seats() too.
+  const Diagnosis& diagnosis() const { return diagnosis_; }
+  const EntryRates& entry_rates() const { return entry_rates_; }
+
   // That seat's doors' own word.
   const RecentStages& stages(Seat seat) const { return stages_[seat]; }
 
@@ -93,6 +98,8 @@ class Overview {
   std::vector<SeatSurvey> seats_;
   std::vector<std::optional<Heard>> heard_;
   std::vector<RecentStages> stages_;  // by seat
+  Diagnosis diagnosis_;
+  EntryRates entry_rates_;
   std::optional<Progress> progress_;
   std::optional<Leadership> leadership_;
   std::optional<Leadership> last_leadership_;
@@ -101,21 +108,5 @@ class Overview {
   std::deque<Point> points_;
   std::deque<Event> events_;
 };
-
-// The word of whichever of the seat's replicas says that it votes. For a moment in a handover that is the
-// successor. Null if none does.
-const ReplicaReport* voter_of(const SeatSurvey& seat);
-
-// A process that serves the seat's gateways, and what it says of that.
-struct EntryPoint {
-  const DiskStatus& process;
-  const DoorReport& report;
-};
-
-// The seat's doors, or its replica if it has none.
-std::vector<EntryPoint> entry_points_of(const SeatSurvey& seat);
-
-// `later` less `earlier`, in seconds, which overflows for no two times that a seat may claim.
-double seconds_between(Time earlier, Time later);
 
 }  // namespace keelhold

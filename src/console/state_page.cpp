@@ -1,6 +1,8 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "cluster/releases.hpp"
+#include "cluster/survey_json.hpp"
 #include "console/pages.hpp"
 
 namespace keelhold {
@@ -43,6 +45,7 @@ Json describe(const SeatSurvey& seat, const Evidence& evidence) {
               {"accused", evidence.accuses(status.seat, status.incumbent.incarnation)},
               {"next_rebuild_s", tenths(std::max(0.0, seconds_between(status.clock, status.next_turn)))},
               {"rebuild", describe_rebuild(seat)},
+              {"releases", release_names(seat)},
               {"last_rebuild_s", status.last_rebuild ? Json(in_seconds(*status.last_rebuild)) : Json()},
               {"window_of_vulnerability_s", window ? Json(in_seconds(*window)) : Json("unbounded")},
               {"doors_wanted", seat.config.settings.doors},
@@ -90,12 +93,18 @@ Page state_page(const Overview& overview) {
            {"stalled_s", tenths(in_seconds(overview.stalled_for()))},
            {"epoch", progress ? Json(progress->epoch.value) : Json()},
            {"journal_size", progress ? Json(progress->journal_size) : Json()},
-           {"leader", overview.leadership() ? Json(overview.leadership()->leader) : Json()}};
+           {"leader", overview.leadership() ? Json(overview.leadership()->leader) : Json()},
+           {"ledger", describe_ledger(ledger_of(overview.seats()))},
+           {"entry_rates", Json::object()}};
+  all.update(describe_health(overview.diagnosis()));
+  for (const auto& [kind, rate] : overview.entry_rates().rates())
+    all["entry_rates"][std::string(kind)] = tenths(rate);
   for (const char* list : {"seats", "evidence", "points", "events"}) all[list] = Json::array();
   for (const SeatSurvey& seat : overview.seats()) {
     Json one = describe(seat, overview.evidence());
     const RecentStages& stages = overview.stages(seat.status.seat);
     one.update({{"stages_ms", describe(stages.all())}, {"slowest_stages_ms", describe(stages.slowest())}});
+    one.update(describe_health(overview.diagnosis().seats[seat.status.seat]));
     all["seats"].push_back(std::move(one));
   }
   for (const Equivocation& proof : overview.evidence().all()) all["evidence"].push_back(describe(proof));

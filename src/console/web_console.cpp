@@ -56,7 +56,7 @@ HttpResponse WebConsole::answer(const HttpRequest& request, const Address& liste
   if (request.method != "GET" && request.method != "HEAD") {
     return {405, "text/plain", "The console is read-only: use GET.\n", {{"Allow", "GET, HEAD"}}};
   }
-  if (is_loopback(listen.ip) && !names_loopback(request.header("host"))) {
+  if (listen.ip.is_loopback() && !names_loopback(request.header("host"))) {
     return {421, "text/plain", "Use localhost, or the loopback address.\n"};
   }
   const auto found = pages_.find(request.path);

@@ -1,1 +1,1 @@
-keelhold_layer(disaster USES keelhold_storage keelhold_history)
+keelhold_layer(disaster USES keelhold_audit keelhold_storage keelhold_history keelhold_witness)

@@ -20,14 +20,25 @@ std::string to_string(const LogFlaw& flaw) {
     case LogFlaw::Kind::unfollowed:
       return fmt::format("seat {} has blocks that are beyond a gap or in doubt, which are not followed",
                          flaw.seat);
+    case LogFlaw::Kind::unwitnessed:
+      return fmt::format("too few of seat {}'s witnesses were read to show that its log was not rolled back",
+                         flaw.seat);
   }
   return {};
 }
 
 std::vector<Seat> intact_logs(const std::vector<Seat>& survivors, const std::vector<LogFlaw>& flaws) {
   std::vector<Seat> intact = survivors;
-  std::erase_if(intact, [&](Seat seat) { return std::ranges::count(flaws, seat, &LogFlaw::seat) > 0; });
+  for (const LogFlaw& flaw : flaws) {
+    if (flaw.kind != LogFlaw::Kind::unwitnessed) std::erase(intact, flaw.seat);
+  }
   return intact;
+}
+
+std::vector<Seat> witnessed_logs(const std::vector<Seat>& survivors, const std::vector<LogFlaw>& flaws) {
+  std::vector<Seat> witnessed = survivors;
+  for (const LogFlaw& flaw : flaws) std::erase(witnessed, flaw.seat);
+  return witnessed;
 }
 
 }  // namespace keelhold

@@ -62,6 +62,8 @@ class Scanner {
   u64 take_bad_frame(u64 offset) {
     const u64 limit = std::min(size_, offset + frame_bytes_max);
     const std::optional<u64> next = find_frame(offset + 1, limit);
+    if (!next && salt_ && read(offset, std::min(size_, offset + header_bytes)) == end_mark(*salt_, offset))
+      return size_;
     const Bytes bytes = read(offset, next.value_or(limit));
     // The first frame is written atomically, and each later one is synced before the next is begun.
     if (offset == 0 || next || limit < size_) is_damaged_ = true;

@@ -1,64 +1,94 @@
 #include "disaster/reenactment.hpp"
 
-#include "protocol/admitted_key.hpp"
-#include "protocol/limits.hpp"
+#include "audit/any_entry.hpp"
 
 namespace keelhold {
+namespace {
 
-Expected<> Reenactment::apply(ByteView entries) {
-  for (codec::Reader reader(entries); !reader.at_end();) {
-    const Position position = ledger_.journal().size();
-    JournalEntry entry;
-    if (reader.read(entry) && is_date(entry.time) && (entry.time >= time_ || entry.begins_era()))
-      execute(entry);
-    if (ledger_.journal().size() != position + 1)
-      return failure("entry {} breaks the ledger's rules", position);
+bool is_a(EntryType type, const EntryFrame& frame) {
+  return frame.head.type == static_cast<u8>(type);
+}
+
+}  // namespace
+
+Reenactment::Reenactment(const Cluster& cluster, std::span<const PublicKey> opening_keys,
+                         std::optional<Time> format1_ended)
+    : cluster_(cluster),
+      format1_ended_(format1_ended),
+      replay_(Format1Reenactment(cluster.genesis().opening, opening_keys)),
+      journal_(cluster.segment_entries()) {}
+
+Reenactment::Reenactment(const Cluster& cluster, LedgerState state, const Journal& journal,
+                         ByteView last_entry)
+    : cluster_(cluster), replay_(LedgerReplay(std::move(state))), journal_(journal.pages()) {
+  journal_.append(journal.tail_entries());
+  if (const auto frame = frame_of(last_entry)) {
+    time_ = frame->head.time;
+    seed_ = frame->seed;
   }
+}
+
+Expected<> Reenactment::add(ByteView entry) {
+  const auto frame = frame_of(entry);
+  if (!frame) return add_format1(entry);
+  KEELHOLD_TRY(begin_format2(frame->head.time));
+  const bool is_expiry = is_a(EntryType::expiry, *frame);
+  if (is_a(EntryType::expiry, last_held_) && (!is_expiry || frame->seed != last_held_.seed))
+    KEELHOLD_TRY(end_block());
+  held_.insert(held_.end(), entry.begin(), entry.end());
+  ++held_count_;
+  last_held_ = *frame;
+  const bool may_go_on =
+      frame->first.is_of_call() ? !frame->first.ends_call() : is_expiry || is_a(EntryType::window, *frame);
+  return may_go_on ? Expected<>() : end_block();
+}
+
+Expected<> Reenactment::end_block() {
+  if (held_count_ == 0) return {};
+  auto& replay = std::get<LedgerReplay>(replay_);
+  for (const ByteView entry : split_entries(held_)) {
+    if (!replay.add(entry)) return broken();
+  }
+  if (!replay.is_at_boundary()) return broken();
+  journal_.append(held_);
+  time_ = last_held_.head.time;
+  seed_ = last_held_.seed;
+  held_.clear();
+  held_count_ = 0;
   return {};
 }
 
-void Reenactment::execute(const OperatorOrder& order) {
-  time_ = ledger_.time_set_by(order, time_).value_or(time_);
-  ledger_.execute(order, time_);
-  if (order.serial == next_serial_) ++next_serial_;
-}
-
-void Reenactment::execute(const JournalEntry& entry) {
-  time_ = entry.time;
-  const auto institution = static_cast<InstitutionId>(entry.debit);
-  const auto order = [&](OperatorAction action) { execute(OperatorOrder{entry.id, action}); };
-  switch (entry.kind) {
-    case EntryKind::transfer:
-      // The journal does not show the floor. It was at least this, and all that it voided came before.
-      return execute_as_gateway(entry, entry.id - std::min(entry.id, limits::id_window - 1),
-                                {entry.transfer()});
-    case EntryKind::void_ids:
-      // An upgrade voids a revoked gateway's ids too.
-      if (entry.gateway < ledger_.gateway_count())
-        ledger_.raise_floor(entry.gateway, entry.id + entry.amount, entry.time);
-      return;
-    case EntryKind::funding:
-      return order(FundAccount{entry.credit, entry.amount, entry.reference});
-    case EntryKind::opening:
-      return order(OpenAccounts{institution, static_cast<u32>(entry.amount), entry.reference});
-    case EntryKind::admission:
-      return order(AdmitGateway{entry.gateway, institution, admitted_key(entry)});
-    case EntryKind::revocation:
-      return order(RevokeGateway{entry.gateway});
-    case EntryKind::set_time:
-      return order(SetTime{Time{Duration(entry.amount)}});
+Expected<Ledger> Reenactment::finish() && {
+  // Only where the rest of format 1 is lost, with the upgrade's own void entries.
+  if (const auto* old = std::get_if<Format1Reenactment>(&replay_)) {
+    for (const JournalEntry& entry : old->voids_for_skipped_ids()) KEELHOLD_TRY(add_format1(encode(entry)));
   }
+  KEELHOLD_TRY(begin_format2(time_));
+  return Ledger(ClearingLedger(std::get<LedgerReplay>(std::move(replay_)).finish(), seed_),
+                std::move(journal_));
 }
 
-void Reenactment::execute_as_gateway(const JournalEntry& entry, TransferId floor,
-                                     std::vector<Operation> operations) {
-  const auto admitted = ledger_.gateway(entry.gateway);
-  if (!admitted) return;
-  ledger_.execute(GatewayOrder{.gateway = entry.gateway,
-                               .key = admitted->key,
-                               .floor = floor,
-                               .operations = std::move(operations)},
-                  entry.time);
+Expected<> Reenactment::add_format1(ByteView entry) {
+  auto* old = std::get_if<Format1Reenactment>(&replay_);
+  if (old == nullptr || !old->add(entry)) return broken();
+  journal_.append(entry);
+  time_ = old->time();
+  return {};
+}
+
+Expected<> Reenactment::begin_format2(Time time) {
+  const auto* old = std::get_if<Format1Reenactment>(&replay_);
+  if (old == nullptr) return {};
+  if (!old->voids_for_skipped_ids().empty()) return broken();
+  auto state =
+      LedgerState::from(old->state(format1_ended_.value_or(time)), {.capacity = cluster_.remembered_calls()});
+  KEELHOLD_TRY(state);
+  replay_.emplace<LedgerReplay>(std::move(*state));
+  return {};
+}
+
+tl::unexpected<Error> Reenactment::broken() const {
+  return failure("entry {} breaks the ledger's rules", journal_.size());
 }
 
 }  // namespace keelhold

@@ -1,35 +1,50 @@
 #pragma once
 
+#include "disaster/format1_reenactment.hpp"
 #include "ledger/ledger.hpp"
+#include "ledger/ledger_replay.hpp"
 
 namespace keelhold {
 
-// Makes a ledger from the opening and a journal alone, by executing again the order behind each entry. So no
-// balance and no spent id is taken from any survivor, and a journal that breaks the rules gives another root.
+// Makes a ledger from the opening and a journal alone, by doing again what each entry says was asked. So no
+// balance and no spent key is taken from any survivor.
 class Reenactment {
  public:
-  Reenactment(const Cluster& cluster, std::span<const PublicKey> opening_keys)
-      : ledger_(Ledger::open(cluster, opening_keys)) {}
+  // No entry shows when format 1 ended. Without that time, it takes that of the nearest entry.
+  Reenactment(const Cluster& cluster, std::span<const PublicKey> opening_keys,
+              std::optional<Time> format1_ended = {});
+  // Goes on from a state that is taken as given. `last_entry` is empty if its journal is.
+  Reenactment(const Cluster& cluster, LedgerState state, const Journal& journal, ByteView last_entry);
 
-  // Whole encodings, back to back, untrusted. After a failure the ledger is of no further use.
-  Expected<> apply(ByteView entries);
+  // One whole entry of either format, untrusted. It is held back until its call, its closing of a window, or
+  // its block's expiries are whole. After a failure this is of no further use.
+  Expected<> add(ByteView entry);
+  // The entries so far end with a block, so none is held back any more.
+  Expected<> end_block();
 
-  // For what follows the journal. The time stands in for the seats' clocks, so no order sets it back.
-  void advance_to(Time time) { time_ = std::max(time_, time); }
-  void execute(const OperatorOrder& order);
-
-  Ledger& ledger() { return ledger_; }
-  // No earlier than the last entry's.
+  // Of the entries that are not held back.
+  Journal& journal() { return journal_; }
   Time time() const { return time_; }
-  u64 next_serial() const { return next_serial_; }
+  // With those that are.
+  u64 size() const { return journal_.size() + held_count_; }
+
+  // Gives up what is held back.
+  Expected<Ledger> finish() &&;
 
  private:
-  void execute(const JournalEntry& entry);
-  void execute_as_gateway(const JournalEntry& entry, TransferId floor, std::vector<Operation> operations);
+  Expected<> add_format1(ByteView entry);
+  Expected<> begin_format2(Time time);
+  tl::unexpected<Error> broken() const;
 
-  Ledger ledger_;
+  const Cluster& cluster_;
+  std::optional<Time> format1_ended_;
+  std::variant<Format1Reenactment, LedgerReplay> replay_;
+  Journal journal_;
   Time time_;
-  u64 next_serial_ = 1;
+  BlockSeed seed_{};
+  Bytes held_;
+  u64 held_count_ = 0;
+  EntryFrame last_held_;
 };
 
 }  // namespace keelhold

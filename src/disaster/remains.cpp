@@ -2,6 +2,7 @@
 
 #include "base/overloaded.hpp"
 #include "disaster/log_scan.hpp"
+#include "disaster/witnessed_votes.hpp"
 #include "execution/state_machine.hpp"
 #include "history/file_store.hpp"
 #include "storage/disk_claim.hpp"
@@ -13,6 +14,7 @@ namespace {
 
 // Several times what an honest seat keeps.
 constexpr std::size_t checkpoints_per_seat = 256;
+constexpr std::size_t copies_per_seat = 2048;
 constexpr u64 log_bytes_per_seat = u64{4096} * mib;
 constexpr u64 log_file_bytes_per_seat = 16 * log_bytes_per_seat;
 // An honest disk has one run of consecutive segments, however long the history is, or a few after damage.
@@ -60,6 +62,8 @@ class Reader {
       const auto names = disk.files->list();
       KEELHOLD_TRY(names);
       if (!read_replica(disk, *names)) return {};
+      std::vector<WitnessedVotes>& copies = loads_[disk.seat].copies;
+      std::ranges::move(read_witnessed_votes(cluster_, disk.seat, *disk.files), std::back_inserter(copies));
     }
     const auto runs = segment_runs_on(disk, TreeShape(cluster_));
     KEELHOLD_TRY(runs);
@@ -69,14 +73,18 @@ class Reader {
       if (++load.segment_runs <= segment_runs_per_seat) remains_.segments.push_back({run, disk});
     }
     if (load.log_bytes <= log_bytes_per_seat && load.log_file_bytes <= log_file_bytes_per_seat &&
-        load.checkpoints <= checkpoints_per_seat && load.segment_runs <= segment_runs_per_seat)
+        load.checkpoints <= checkpoints_per_seat && load.segment_runs <= segment_runs_per_seat &&
+        load.copies.size() <= copies_per_seat)
       return {};
     return failure(
         "seat {0}'s disks hold far more than an honest seat's: leave them out with --ignore-seat {0}",
         disk.seat);
   }
 
-  Remains take() { return std::move(remains_); }
+  Remains take() {
+    for (Seat seat = 0; seat < cluster_.seats(); ++seat) join_copies(seat);
+    return std::move(remains_);
+  }
 
  private:
   struct Load {
@@ -84,7 +92,26 @@ class Reader {
     u64 log_file_bytes = 0;  // that are read, holes too
     std::size_t checkpoints = 0;
     std::size_t segment_runs = 0;
+    std::vector<WitnessedVotes> copies;
+    std::map<Incarnation, std::size_t> witnesses;  // how many each of its logs names
   };
+
+  // As a replica that resumes joins them with its log. Witnesses also keep the copies of replicas that have
+  // been wiped, which an intruder may have written, so those from before every log count for nothing.
+  void join_copies(Seat seat) {
+    const Load& load = loads_[seat];
+    if (load.witnesses.empty()) return;
+    for (const WitnessedVotes& copy : load.copies) {
+      if (copy.incarnation < load.witnesses.begin()->first) continue;
+      remains_.witnessed_reach[seat] = std::max(remains_.witnessed_reach[seat], copy.decided);
+      for (const Lock& lock : copy.locks) keep_lock({lock, {seat, copy.incarnation}, true}, true);
+    }
+    for (const auto& [incarnation, witnesses] : load.witnesses) {
+      const auto read = std::ranges::count(load.copies, incarnation, &WitnessedVotes::incarnation);
+      if (std::cmp_greater_equal(read, copies_needed(witnesses)))
+        remains_.witnessed.insert({seat, incarnation});
+    }
+  }
 
   // Its logs and checkpoints. False if the disk is another seat's or cluster's.
   bool read_replica(const SurvivingDisk& disk, const std::vector<std::string>& names) {
@@ -156,13 +183,20 @@ class Reader {
 
   bool keep_start(Author author, const LogStart& start) {
     if (start.unfit) remains_.flaws.insert({author.seat, LogFlaw::Kind::forgetful});
+    // A disk that has lost its lease passes for the first, so its votes are not heard. An older copy of it
+    // must not then make the seat's log look whole.
+    if (author.incarnation == first_incarnation && start.incarnation > first_incarnation)
+      remains_.flaws.insert({author.seat, LogFlaw::Kind::unreadable});
     note_reach(author.seat, start.executed);
     remains_.survivors.insert(author.seat);
+    if (start.incarnation == author.incarnation)
+      loads_[author.seat].witnesses[start.incarnation] = start.witnesses.size();
     return start.incarnation == author.incarnation && remains_.logs.insert(author).second;
   }
 
-  bool keep_lock(Author author, const Lock& lock, bool is_intact) {
-    remains_.locks.emplace(lock.block.height, Remains::HeldLock{lock, author});
+  bool keep_lock(const Remains::HeldLock& held, bool is_intact) {
+    const auto& [lock, author, is_from_witness] = held;
+    remains_.locks.emplace(lock.block.height, held);
     if (!is_intact) return true;
     for (const Endorsement& vote : lock.prepares)
       note_seated(author.seat, vote.seat(), vote.lease.terms.incarnation);
@@ -176,7 +210,7 @@ class Reader {
       return remains_.batches.try_emplace(batch->digest(), batch).second;
     };
     const auto keep_vote =
-        Overloaded{keep_batch, [&](const Lock& lock) { return keep_lock(author, lock, is_intact); },
+        Overloaded{keep_batch, [&](const Lock& lock) { return keep_lock({lock, author}, is_intact); },
                    [](const auto& /*its own vote*/) { return false; }};
     return std::visit(
         Overloaded{[&](const LogStart& start) { return keep_start(author, start); },

@@ -12,7 +12,8 @@
 
 namespace keelhold {
 
-// A replica's disk, or a seat's store. The operators say whose it is: what it says of itself could be a lie.
+// A replica's disk, a witness's folder, or a seat's store. The operators say whose it is: what it says of
+// itself could be a lie.
 struct SurvivingDisk {
   Seat seat = 0;
   Files* files = nullptr;
@@ -42,6 +43,7 @@ struct Remains {
   struct HeldLock {
     Lock lock;
     Author author;
+    bool is_from_witness = false;
   };
 
   struct HeldSegments {
@@ -49,11 +51,13 @@ struct Remains {
     SurvivingDisk disk;
   };
 
-  std::set<Seat> survivors;  // have a log of this cluster
-  std::set<Author> logs;     // those that are by the replica whose lease is on the disk
+  std::set<Seat> survivors;    // have a log of this cluster
+  std::set<Author> logs;       // those that are by the replica whose lease is on the disk
+  std::set<Author> witnessed;  // those with so many witnesses' copies that every lock is known
   std::set<LogFlaw> flaws;
-  std::set<Seat> other_release;  // have a file with a good checksum that does not decode
-  std::map<Seat, Height> reach;  // the last block that the seat says it executed
+  std::set<Seat> other_release;            // have a file with a good checksum that does not decode
+  std::map<Seat, Height> reach;            // the last block that the seat says it executed
+  std::map<Seat, Height> witnessed_reach;  // the last that its witnesses show to be decided
   std::map<CheckpointName, std::multimap<Author, CheckpointFile>, std::greater<>>
       checkpoints;  // the newest first
   std::map<Seat, Roster>

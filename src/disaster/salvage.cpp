@@ -2,14 +2,29 @@
 
 #include <fmt/ranges.h>
 
+#include "audit/any_entry.hpp"
 #include "disaster/findings.hpp"
 #include "disaster/reenactment.hpp"
+#include "disaster/stored_state.hpp"
 #include "disaster/surviving_history.hpp"
 
 namespace keelhold {
 namespace {
 
-constexpr std::size_t entry_bytes = JournalEntry::encoded_bytes;
+// Stands in if nothing that survived has a time. It is before every real block, and as an id it is far beyond
+// any that was counted up from 1.
+constexpr Time undated_recovery{1'000'000'000s};
+
+Expected<> check_runnable(const Ledger& ledger) {
+  if (ledger.state().counters().version <= newest_ledger_version) return {};
+  return failure("the operators have raised the ledger to version {}: recover with a release that can run it",
+                 ledger.state().counters().version);
+}
+
+std::optional<Time> format1_ended(const Trail& trail) {
+  if (!trail.state) return std::nullopt;
+  return trail.state->ledger().state().counters().format1_ended;
+}
 
 std::string segment_name(SegmentNumber number) {
   return to_string(NodeId{0, number});
@@ -51,12 +66,18 @@ std::vector<Seat> survivors_of(const Remains& remains) {
 }
 
 // Every survivor that is not shown to be a witness has a flaw, so whatever is unknown lowers the claim.
-std::vector<LogFlaw> flaws_of(const Remains& remains, const Trail& trail) {
+std::vector<LogFlaw> flaws_of(const Cluster& cluster, const Remains& remains, const Trail& trail) {
   std::set<LogFlaw> flaws = remains.flaws;
   for (const Seat seat : trail.unfollowed) flaws.insert({seat, LogFlaw::Kind::unfollowed});
   for (const Seat seat : remains.survivors) {
     if (!trail.witnesses.contains(seat) && !trail.unfollowed.contains(seat))
       flaws.insert({seat, LogFlaw::Kind::unseated});
+  }
+  // With fewer intact logs, the findings already say that those must have been in use to the end.
+  const std::vector<Seat> intact = intact_logs(survivors_of(remains), {flaws.begin(), flaws.end()});
+  for (const Seat seat : intact) {
+    if (intact.size() >= cluster.quorum() && !trail.witnessed.contains(seat))
+      flaws.insert({seat, LogFlaw::Kind::unwitnessed});
   }
   return {flaws.begin(), flaws.end()};
 }
@@ -79,8 +100,10 @@ Expected<> check_damage(const Cluster& cluster, const Remains& remains, std::opt
 
 class Salvager {
  public:
+  // `given` is the trail's state, if the stores are kept.
   Salvager(const Cluster& cluster, const SalvageOrders& orders, const SegmentSink& sink,
-           const Remains& remains, const Trail& trail, JournalPrefix proved)
+           const Remains& remains, const Trail& trail, JournalPrefix proved,
+           std::optional<LedgerState> given = {})
       : cluster_(cluster),
         history_(cluster, remains, trail),
         orders_(orders),
@@ -89,43 +112,74 @@ class Salvager {
         trail_(trail),
         proved_(proved),
         stragglers_(cluster, remains, trail.certain),
-        reenactment_(cluster, orders.opening_keys) {}
+        reenactment_(
+            given ? Reenactment(cluster, std::move(*given), trail.state->ledger().journal(), last_entry())
+                  : Reenactment(cluster, orders.opening_keys, format1_ended(trail))) {}
 
   Expected<> run() {
-    if (trail_.state) KEELHOLD_TRY(take_journal(trail_.state->ledger().journal()));
+    if (trail_.state && !orders_.keep_stores) KEELHOLD_TRY(take_journal(trail_.state->ledger().journal()));
     while (segments_end() > sealed()) {
       const auto taken = take_later_segment();
       KEELHOLD_TRY(taken);
       if (!*taken) break;
     }
     if (journal().size() < proved_.size) return contradiction("it ends too soon");
-    // A block without entries moves the time too, and no entry may be dated before a time that a block has
-    // shown.
-    if (trail_.state && trail_.state->ledger().era() == reenactment_.ledger().era())
-      reenactment_.advance_to(trail_.state->chain().header.time);
-    take_stragglers();
-    for (const SealedSegment& segment : journal().take_sealed()) KEELHOLD_TRY(sink_(segment));
     return {};
   }
 
-  Salvaged finish(bool was_disputed) {
+  Expected<Salvaged> finish(bool was_disputed) {
+    Time time = reenactment_.time();
+    auto ledger = std::move(reenactment_).finish();
+    KEELHOLD_TRY(ledger);
+    KEELHOLD_TRY(check_runnable(*ledger));
+    // A block without entries moves the time too, and no entry may be dated before a time that a block has
+    // shown.
+    if (trail_.state && trail_.state->ledger().era() == ledger->era())
+      time = std::max(time, trail_.state->chain().header.time);
+    const EndOfStores end{ledger->journal().size(), time};
+    LeftOut left_out = std::move(stragglers_).finish(*ledger, time);
     const std::set<Seat> accepted = was_disputed ? orders_.locks.accepted : std::set<Seat>{};
-    const Descent descent{.origin = cluster_.ledger_id(),
-                          .parent = cluster_.id(),
-                          .time = reenactment_.time(),
-                          .journal_size = journal().size(),
-                          .journal_root = journal().root(),
-                          .proved_size = proved_.size,
-                          .survivors = survivors_of(remains_),
-                          .trusted = was_disputed || used_trust_ ? orders_.trusted : std::nullopt,
-                          .accepted = {accepted.begin(), accepted.end()},
-                          .flaws = flaws_of(remains_, trail_)};
-    return {std::move(reenactment_.ledger()), descent, std::move(left_out_)};
+    Descent descent{.origin = cluster_.ledger_id(),
+                    .parent = cluster_.id(),
+                    .time = time,
+                    .proved_size = proved_.size,
+                    .survivors = survivors_of(remains_),
+                    .trusted = was_disputed || used_trust_ ? orders_.trusted : std::nullopt,
+                    .accepted = {accepted.begin(), accepted.end()},
+                    .flaws = flaws_of(cluster_, remains_, trail_)};
+    // Callers may have been told ids that the journal lacks.
+    const bool is_complete =
+        !descent.trusted && witnessed_logs(descent.survivors, descent.flaws).size() >= cluster_.quorum();
+    if (!is_complete && time == Time{}) descent.time = undated_recovery;
+    if (!is_complete) ledger->clearing().skip_lost_ids(descent.time);
+    ledger->append_written();
+    descent.journal_size = ledger->journal().size();
+    descent.journal_root = ledger->journal().root();
+    KEELHOLD_TRY(hand_on_segments(ledger->journal()));
+    return Salvaged{std::move(*ledger), descent, std::move(left_out), end};
   }
 
  private:
-  Journal& journal() { return reenactment_.ledger().journal(); }
-  SegmentNumber sealed() { return journal().sealed(); }
+  Journal& journal() { return reenactment_.journal(); }
+  SegmentNumber sealed() const { return reenactment_.size() / cluster_.segment_entries(); }
+
+  // Of the trail's journal. Its seed goes into the ledger, as it does when all is executed.
+  Bytes last_entry() {
+    const Journal& followed = trail_.state->ledger().journal();
+    Bytes entries(followed.tail_entries().begin(), followed.tail_entries().end());
+    if (entries.empty() && followed.sealed() > 0) {
+      const SegmentNumber last = followed.sealed() - 1;
+      entries =
+          history_.entries_with({{0, last}, history_.root_of(last).value_or(Digest{})}).value_or(Bytes());
+    }
+    const std::vector<ByteView> each = split_entries(entries);
+    return each.empty() ? Bytes() : Bytes(each.back().begin(), each.back().end());
+  }
+
+  Expected<> hand_on_segments(Journal& sealer) {
+    for (const SealedSegment& segment : sealer.take_sealed()) KEELHOLD_TRY(sink_(segment));
+    return {};
+  }
 
   static tl::unexpected<Error> contradiction(std::string_view how) {
     return failure(
@@ -150,10 +204,10 @@ class Salvager {
             "it",
             segment_name(number), root ? "" : " with the pages above it");
       }
-      KEELHOLD_TRY(take_segment(*root, *entries));
+      KEELHOLD_TRY(take_entries(*entries));
     }
     KEELHOLD_TRY(take_entries(followed.tail_entries()));
-    if (journal().root() != followed.root())
+    if (!reenactment_.end_block() || journal().root() != followed.root())
       return contradiction("its last entries break the ledger's rules");
     return {};
   }
@@ -199,44 +253,28 @@ class Salvager {
     }
     if (versions.size() > 1)
       return contradiction(fmt::format("the trusted seat's disks differ on {}", segment_name(sealed())));
-    return take_segment(versions.begin()->first, versions.begin()->second).map([] { return true; });
+    return take_segment(versions.begin()->second).map([] { return true; });
   }
 
-  Expected<> take_segment(const Digest& root, ByteView entries) {
-    const SegmentNumber number = sealed();
-    KEELHOLD_TRY(take_entries(entries.subspan(journal().tail_entries().size())));
-    const SealedSegment segment = journal().take_sealed().at(0);
-    if (segment.root != root)
-      return contradiction(fmt::format("{} does not follow from what goes before", segment_name(number)));
-    return sink_(segment);
+  // The logs may have led into it.
+  Expected<> take_segment(ByteView entries) {
+    const bool is_begun = reenactment_.size() % cluster_.segment_entries() != 0;
+    const ByteView known = is_begun ? journal().tail_entries() : ByteView{};
+    if (std::ranges::mismatch(known, entries).in1 != known.end())
+      return contradiction(fmt::format("{} does not follow from what goes before", segment_name(sealed())));
+    return take_entries(entries.subspan(known.size()));
   }
 
   // Whoever is trusted, the journal must begin with what f + 1 seats agree on.
   Expected<> take_entries(ByteView entries) {
-    stragglers_.drop_recorded(entries);
-    const u64 size = journal().size();
-    const bool passes_mark = size < proved_.size && proved_.size - size <= entries.size() / entry_bytes;
-    const std::size_t split = passes_mark ? (proved_.size - size) * entry_bytes : 0;
-    auto applied = reenactment_.apply(entries.first(split));
-    if (applied && passes_mark && journal().root() != proved_.root)
-      return contradiction("it differs from what other seats agree on");
-    if (applied) applied = reenactment_.apply(entries.subspan(split));
-    return applied ? applied : contradiction(applied.error().message);
-  }
-
-  // Only a revocation is executed, if its serial is due: it pays nobody, and without it a stolen key could
-  // spend. Any other order may have been withdrawn in a lost block, and given again under a later serial.
-  void take_stragglers() {
-    stragglers_.drop_spent(reenactment_.next_serial());
-    left_out_.transfers = stragglers_.transfers(reenactment_.ledger());
-    for (const OperatorOrder& order : stragglers_.orders()) {
-      const bool is_due = order.serial == reenactment_.next_serial();
-      if (is_due && std::holds_alternative<RevokeGateway>(order.action)) {
-        reenactment_.execute(order);
-      } else {
-        left_out_.orders.push_back(order);
-      }
+    for (const ByteView entry : split_entries(entries)) {
+      stragglers_.drop_recorded(entry);
+      if (const auto added = reenactment_.add(entry); !added) return contradiction(added.error().message);
+      if (reenactment_.size() != proved_.size) continue;
+      if (!reenactment_.end_block() || journal().root() != proved_.root)
+        return contradiction("it differs from what other seats agree on");
     }
+    return hand_on_segments(journal());
   }
 
   const Cluster& cluster_;
@@ -248,16 +286,49 @@ class Salvager {
   const JournalPrefix proved_;
   bool used_trust_ = false;
   Stragglers stragglers_;
-  LeftOut left_out_;
   Reenactment reenactment_;
 };
+
+// No replica's disk gives a state. The trusted seat's stored checkpoint then stands in for one, since its
+// unsealed end may be in no segment.
+Expected<Salvaged> salvage_stores(const Cluster& cluster, const SalvageOrders& orders,
+                                  const SegmentSink& sink, const Remains& remains, Trail trail,
+                                  JournalPrefix proved) {
+  auto stored = newest_stored_state(cluster, remains, *orders.trusted);
+  if (!stored) return in_context(fmt::format("the store of seat {}", *orders.trusted), stored.error());
+  if (!stored->state && remains.segments.empty())
+    return failure("the store of seat {} has no intact checkpoint or segment of this cluster",
+                   *orders.trusted);
+  if (orders.keep_stores && !stored->has_its_pages) {
+    return failure(
+        "--keep-stores: the store of seat {} lacks an intact checkpoint, or the segments before it: trust "
+        "another seat, or leave the flag out",
+        *orders.trusted);
+  }
+  if (stored->state) KEELHOLD_TRY(check_runnable(stored->state->ledger()));
+  std::optional<LedgerState> given;
+  if (orders.keep_stores) {
+    const Snapshot pages = stored->state->ledger().snapshot();
+    UnreadPages unread(pages);
+    given = LedgerState::restore(unread, {}).value();
+  }
+  trail.state = std::move(stored->state);
+  Salvager salvager(cluster, orders, sink, remains, trail, proved, std::move(given));
+  auto salvaged = salvager.run().and_then([&] { return salvager.finish(true); });
+  KEELHOLD_TRY(salvaged);
+  salvaged->end_of_stores->checkpoints_passed_over = stored->passed_over;
+  if (trail.state) salvaged->end_of_stores->checkpoint = trail.state->height();
+  return salvaged;
+}
 
 }  // namespace
 
 std::set<Seat> blank_logs(const Remains& remains) {
   std::set<Seat> seats = remains.survivors;
   std::erase_if(seats, [&](Seat seat) { return remains.reach.at(seat) > Height{}; });
-  for (const auto& [height, held] : remains.locks) seats.erase(held.author.seat);
+  for (const auto& [height, held] : remains.locks) {
+    if (!held.is_from_witness) seats.erase(held.author.seat);
+  }
   return seats;
 }
 
@@ -275,14 +346,15 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
   if (const std::set<Seat> blank = blank_logs(*remains); blank.size() > orders.most_blank_logs) {
     for (const Seat seat : blank) remains->flaws.insert({seat, LogFlaw::Kind::unseated});
   }
-  if (remains->checkpoints.empty() && remains->segments.empty()) {
+  if (remains->checkpoints.empty() && remains->segments.empty() && !has_stored_checkpoint(*remains)) {
     return failure(
         "these disks hold no checkpoint or segment of this cluster: check which seat each one belongs to");
   }
-  const Trail checked = follow_trail(cluster, *remains, {});
+  Trail checked = follow_trail(cluster, *remains, {});
+  if (checked.state) KEELHOLD_TRY(check_runnable(checked.state->ledger()));
   if (orders.refuse_damage) KEELHOLD_TRY(check_damage(cluster, *remains, orders.trusted));
-  const Trail believed =
-      checked.dispute ? follow_trail(cluster, *remains, orders.trusted, orders.locks) : Trail{};
+  Trail believed = checked.dispute ? follow_trail(cluster, *remains, orders.trusted, orders.locks) : Trail{};
+  if (believed.state) KEELHOLD_TRY(check_runnable(believed.state->ledger()));
   if (believed.dispute)
     return orders.trusted ? failure("{}", *believed.dispute) : disputed(*remains, believed, orders.locks);
   if (checked.dispute && orders.trusted && !believed.state && remains->survivors.contains(*orders.trusted)) {
@@ -291,9 +363,17 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
         "stores alone",
         *orders.trusted);
   }
-  Salvager salvager(cluster, orders, sink, *remains, checked.dispute ? believed : checked, checked.proved);
-  KEELHOLD_TRY(salvager.run());
-  return salvager.finish(checked.dispute.has_value());
+  Trail& trail = checked.dispute ? believed : checked;
+  const JournalPrefix proved = checked.proved;
+  if (!trail.state && orders.trusted)
+    return salvage_stores(cluster, orders, sink, *remains, std::move(trail), proved);
+  if (remains->checkpoints.empty() && remains->segments.empty())
+    return disputed("nothing confirms the stores' checkpoints");
+  if (orders.keep_stores) return failure("--keep-stores is for when no replica's disk has survived");
+  Salvager salvager(cluster, orders, sink, *remains, trail, proved);
+  auto salvaged = salvager.run().and_then([&] { return salvager.finish(checked.dispute.has_value()); });
+  if (salvaged) salvaged->end_of_stores.reset();
+  return salvaged;
 }
 
 }  // namespace keelhold

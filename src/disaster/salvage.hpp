@@ -9,6 +9,7 @@
 //
 // The same disks always give the same ledger, so each operator can check the result alone.
 
+#include "disaster/end_of_stores.hpp"
 #include "disaster/remains.hpp"
 #include "disaster/stragglers.hpp"
 #include "disaster/trail.hpp"
@@ -25,6 +26,11 @@ struct SalvageOrders {
   // The disks in an early copy of a directory have intact logs, but the replicas that served wrote to others.
   // So if more logs than this have no block, all of those count as missing.
   std::size_t most_blank_logs = std::numeric_limits<std::size_t>::max();
+  // Takes the balances from a stored checkpoint, and neither executes nor hands on what came before it. A
+  // recovery then reads a day of history, where ten years would take months. It is off because until an audit
+  // those balances are only the trusted seat's word. Turn it on when only stores survive, and their journal
+  // is too long to wait for. See journal/checkpoints-in-stores.md.
+  bool keep_stores = false;
 };
 
 // The seats that have a log, and no block in it.
@@ -34,6 +40,7 @@ struct Salvaged {
   Ledger ledger;
   Descent descent;  // all but the ledger's digest
   LeftOut left_out;
+  std::optional<EndOfStores> end_of_stores;
 };
 
 // Hands `sink` every sealed segment, in order. Rather than guess, it fails, and says what the operators must

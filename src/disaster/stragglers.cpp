@@ -1,7 +1,6 @@
 #include "disaster/stragglers.hpp"
 
 #include "consensus/cut.hpp"
-#include "protocol/payments.hpp"
 
 namespace keelhold {
 namespace {
@@ -11,102 +10,102 @@ bool is_unexecuted(const Batch& batch, const Chain& chain) {
   return batch.id() > tip_in(chain.tips, batch.lane).id();
 }
 
-std::string row_of(u64 serial, const OpenAccounts& action) {
-  return fmt::format("opening,,{},{},,{},{}\n", serial, action.institution, action.count,
-                     to_hex(action.reference));
-}
-
-std::string row_of(u64 serial, const FundAccount& action) {
-  return fmt::format("funding,,{},,{},{},{}\n", serial, action.account, action.amount,
-                     to_hex(action.reference));
-}
-
-std::string row_of(u64 serial, const AdmitGateway& action) {
-  return fmt::format("admission,{},{},{},,,{}\n", action.gateway, serial, action.institution,
-                     to_hex(action.key));
-}
-
-std::string row_of(u64 serial, const RevokeGateway& action) {
-  return fmt::format("revocation,{},{},,,,\n", action.gateway, serial);
-}
-
-std::string row_of(u64 serial, const SetTime& /*action*/) {
-  return fmt::format("set_time,,{},,,,\n", serial);
+template <class Action>
+std::optional<Action> action_in(const NumberedCommand& command) {
+  const auto action = decode<NumberedAction>(command.action);
+  if (!action || !std::holds_alternative<Action>(*action)) return std::nullopt;
+  return std::get<Action>(*action);
 }
 
 }  // namespace
-
-std::string to_csv(const LeftOut& left_out) {
-  std::string rows = "kind,gateway,id,debit,credit,amount,reference\n";
-  for (const auto& [gateway, transfer] : left_out.transfers) {
-    rows += fmt::format("transfer,{},{},{},{},{},{}\n", gateway, transfer.id, transfer.debit, transfer.credit,
-                        transfer.amount, to_hex(transfer.reference));
-  }
-  for (const OperatorOrder& order : left_out.orders)
-    rows += std::visit([&](const auto& action) { return row_of(order.serial, action); }, order.action);
-  return rows;
-}
 
 Stragglers::Stragglers(const Cluster& cluster, const Remains& remains, const std::optional<Chain>& executed) {
   for (const auto& [digest, batch] : remains.batches) {
     if (executed && !is_unexecuted(*batch, *executed)) continue;
     for (const Request& request : batch->requests()) {
       if (!is_authentic(cluster, request)) continue;
-      if (const auto* gateways = std::get_if<GatewayRequest>(&request)) add(gateways->order);
-      if (const auto* operators = std::get_if<OperatorRequest>(&request))
-        orders_.emplace(std::pair(operators->order.serial, digest_of(operators->order)), operators->order);
+      if (const auto* gateways = std::get_if<GatewayRequest>(&request)) add(gateways->command);
+      if (const auto* stop = std::get_if<StopRequest>(&request))
+        stops_.emplace(digest_of(stop->command), stop->command);
+      if (const auto* order = std::get_if<NumberedRequest>(&request))
+        orders_.emplace(std::pair(order->command.serial, order->command.digest()), order->command);
     }
   }
 }
 
-void Stragglers::add(const GatewayOrder& order) {
-  for (const Operation& operation : order.operations) {
-    if (const auto* transfer = payment_in(operation))
-      transfers_[{order.gateway, transfer->id}].push_back({order.key, *transfer});
+void Stragglers::add(const GatewayCommand& command) {
+  CommandBody body;
+  if (!read_body(command, body)) return;
+  for (Call& call : body.calls) {
+    call.read_to = 0;  // a retry may differ in that alone
+    calls_[{call.book, call.key}].push_back({command.gateway, command.key, call});
   }
 }
 
-void Stragglers::drop_recorded(ByteView entries) {
-  JournalEntry entry;
-  for (codec::Reader reader(entries); !reader.at_end() && reader.read(entry);) {
-    const auto found = transfers_.find({entry.gateway, entry.id});
-    if (!is_gateways_payment(entry.kind) || found == transfers_.end()) continue;
-    std::erase_if(found->second, [&](const Signed& one) { return one.transfer == entry.transfer(); });
+void Stragglers::drop_recorded(ByteView entry) {
+  const auto frame = frame_of(entry);
+  if (!frame || !frame->first.is_of_call()) return;
+  const FirstSide& side = frame->first;
+  const auto found = calls_.find({side.book, side.key});
+  if (found == calls_.end()) return;
+  if (side.index == 0) recorded_.clear();
+  if (const auto operation = decode_entry(entry).map(operation_of).value_or(std::nullopt))
+    recorded_.push_back(*operation);
+  if (!side.ends_call()) return;
+  const Call call{.book = side.book, .key = side.key, .atomic = side.atomic, .operations = recorded_};
+  std::erase_if(found->second, [&](const Signed& one) { return one.call == call; });
+}
+
+// A revocation or a suspension pays nobody, and without it a stolen key could spend. Any other order may have
+// been withdrawn in a lost block, and given again under a later serial.
+LeftOut Stragglers::finish(Ledger& ledger, Time time) && {
+  const auto next_serial = [&] { return ledger.state().counters().next_serial; };
+  std::erase_if(orders_, [&](const auto& held) { return held.second.serial < next_serial(); });
+  LeftOut left_out{.calls = calls(ledger)};
+  if (orders_.empty() && stops_.empty()) return left_out;
+  ledger.clearing().begin_block(time, time, {});
+  for (const auto& [name, order] : orders_) {
+    const bool is_due = order.serial == next_serial();
+    if (is_due && action_in<RevokeGateway>(order)) {
+      ledger.clearing().execute(order);
+    } else {
+      left_out.orders.push_back(order);
+    }
   }
+  for (const auto& [name, stop] : stops_) {
+    const Disposition answer = ledger.clearing().execute(stop).disposition;
+    if (answer != Disposition::executed && answer != Disposition::already) left_out.stops.push_back(stop);
+  }
+  ledger.append_written();
+  return left_out;
 }
 
-void Stragglers::drop_spent(u64 next_serial) {
-  std::erase_if(orders_, [&](const auto& held) { return held.second.serial < next_serial; });
-}
-
-// A request carries its own key, so anybody can sign one. The journal has only the first part of a key.
-bool Stragglers::may_be_admitted(const Ledger& ledger, GatewayId gateway, const PublicKey& key) const {
-  const auto admitted = ledger.gateway(gateway);
-  if (admitted && std::equal(key.begin(), key.begin() + sizeof(Reference), admitted->key.begin()))
-    return true;
+// A request carries its own key, so anybody can sign one. It counts if that key is its gateway's, or would be
+// after one of the orders, and the book is not known to be another member's.
+bool Stragglers::may_be_admitted(const Ledger& ledger, const Signed& one) const {
+  const auto fits = [&](const PublicKey& key, MemberId member) {
+    return key == one.key && ledger.book_owner(one.call.book).value_or(member) == member;
+  };
+  const auto admitted = ledger.gateway(one.gateway);
+  if (admitted && fits(admitted->key, admitted->institution)) return true;
   return std::ranges::any_of(orders_, [&](const auto& held) {
-    const auto* admission = std::get_if<AdmitGateway>(&held.second.action);
-    return admission != nullptr && admission->gateway == gateway && admission->key == key;
+    const auto again = action_in<ReadmitGateway>(held.second);
+    const auto admission = again ? again->admission : action_in<AdmitGateway>(held.second);
+    return admission && admission->gateway == one.gateway && fits(admission->key, admission->institution);
   });
 }
 
-std::multimap<GatewayId, Transfer> Stragglers::transfers(const Ledger& ledger) const {
-  std::multimap<GatewayId, Transfer> listed;
-  for (const auto& [name, copies] : transfers_) {
-    std::vector<Transfer> distinct;
-    for (const auto& [key, transfer] : copies) {
-      if (may_be_admitted(ledger, name.first, key) && std::ranges::count(distinct, transfer) == 0)
-        distinct.push_back(transfer);
+std::vector<Call> Stragglers::calls(const Ledger& ledger) const {
+  std::vector<Call> listed;
+  for (const auto& [name, copies] : calls_) {
+    std::vector<Call> distinct;
+    for (const Signed& one : copies) {
+      if (may_be_admitted(ledger, one) && std::ranges::count(distinct, one.call) == 0)
+        distinct.push_back(one.call);
     }
-    for (const Transfer& transfer : distinct) listed.emplace(name.first, transfer);
+    listed.insert(listed.end(), distinct.begin(), distinct.end());
   }
   return listed;
-}
-
-std::vector<OperatorOrder> Stragglers::orders() const {
-  std::vector<OperatorOrder> all;
-  for (const auto& [name, order] : orders_) all.push_back(order);
-  return all;
 }
 
 }  // namespace keelhold

@@ -42,7 +42,12 @@ class Tracker {
  public:
   Tracker(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted,
           const LockChoices& choices)
-      : cluster_(cluster), remains_(remains), trusted_(trusted), choices_(choices), verifier_(cluster) {}
+      : cluster_(cluster),
+        remains_(remains),
+        trusted_(trusted),
+        choices_(choices),
+        verifier_(cluster),
+        unconfirmed_(cluster.remembered_calls()) {}
 
   Trail run() {
     take_checkpoint();
@@ -229,14 +234,21 @@ class Tracker {
 
   // Then f + 1 honest seats have been heard, and one of them would have shown any rival that was decided.
   bool is_complete() const {
-    const std::vector<Seat> intact = intact_logs({trail_.witnesses.begin(), trail_.witnesses.end()},
+    const std::vector<Seat> intact = intact_logs({trail_.witnessed.begin(), trail_.witnessed.end()},
                                                  {remains_.flaws.begin(), remains_.flaws.end()});
     return intact.size() >= cluster_.quorum();
   }
 
+  Height reach_of(Seat seat) const {
+    const auto witnessed = remains_.witnessed_reach.find(seat);
+    return std::max(remains_.reach.at(seat),
+                    witnessed != remains_.witnessed_reach.end() ? witnessed->second : Height{});
+  }
+
   // A seat that is past this height, and no longer has its block, cannot object to a false one.
   void note_unheard(Height height, const std::vector<const Claim*>& claims) {
-    for (const auto& [seat, reach] : remains_.reach) {
+    for (const Seat seat : std::views::keys(remains_.reach)) {
+      const Height reach = reach_of(seat);
       const auto is_own = [&](const Claim* claim) { return backers_of(*claim).contains(seat); };
       if (reach >= height && std::ranges::none_of(claims, is_own)) trail_.unfollowed.insert(seat);
     }
@@ -263,7 +275,7 @@ class Tracker {
   std::map<Seat, const Lock*> latest_locks() {
     std::map<Seat, const Lock*> latest;
     for (auto [next, end] = remains_.locks.equal_range(trail_.state->height() + 1); next != end; ++next) {
-      const auto& [lock, author] = next->second;
+      const auto& [lock, author, is_from_witness] = next->second;
       const Seat seat = author.seat;
       if (!was_replaced(author) && (!latest.contains(seat) || lock.view > latest[seat]->view) &&
           is_valid(verifier_, trail_.state->chain().terms, lock))
@@ -288,7 +300,7 @@ class Tracker {
     }
     if (ends_at_doubt()) return false;
     if (trusted_) note_outvoted(block);
-    trail_.state->execute(block, *batches);
+    if (trail_.state->execute(block, *batches).needs_later_release) return false;
     for (const SealedSegment& segment : trail_.state->ledger().journal().take_sealed())
       trail_.sealed[segment.number] = {segment.number, segment.root, segment.entries, nullptr,
                                        segment.closed};
@@ -302,6 +314,8 @@ class Tracker {
     std::set<Seat> ahead;
     Height furthest;
     for (const auto& [seat, height] : remains_.reach) {
+      // A witness has no blocks to follow, so its word lowers the claim, and leaves nothing to choose.
+      if (trail_.state && reach_of(seat) > trail_.state->height()) trail_.unfollowed.insert(seat);
       if (trail_.state && height <= trail_.state->height()) continue;
       ahead.insert(seat);
       furthest = std::max(furthest, height);
@@ -323,6 +337,10 @@ class Tracker {
       if (trail_.certain->terms.roster[author.seat] == author.incarnation && !was_replaced(author) &&
           !trail_.unfollowed.contains(author.seat))
         trail_.witnesses.insert(author.seat);
+    }
+    for (const Seat seat : trail_.witnesses) {
+      if (remains_.witnessed.contains({seat, trail_.certain->terms.roster[seat]}))
+        trail_.witnessed.insert(seat);
     }
   }
 

@@ -39,6 +39,8 @@ struct Trail {
   // If f + 1 of these seats are honest, and their logs are intact, no decided block is missing. Each has the
   // log of the replica that held it from `certain` on, and says nothing that the trail does not account for.
   std::set<Seat> witnesses;
+  std::set<Seat>
+      witnessed;  // those of them whose copies of votes were read, so that no rollback hides a lock
   std::set<Seat> unfollowed;  // say that they have blocks which the trail may lack
   // Some seat says more, or otherwise, and only the operators can say whether it lies.
   std::optional<std::string> dispute;

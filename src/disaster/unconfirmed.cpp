@@ -1,7 +1,5 @@
 #include "disaster/unconfirmed.hpp"
 
-#include "protocol/payments.hpp"
-
 namespace keelhold {
 
 void Unconfirmed::Run::add(const Block& block, const Evidence& evidence) {
@@ -37,7 +35,7 @@ std::optional<std::string> Unconfirmed::add(const Block& block, const std::vecto
             "not enough",
             block.height);
       }
-      if (has_unsafe_transfer(request)) {
+      if (has_unsafe_call(request)) {
         return fmt::format(
             "blocks {} to {} rest on locks that too few seats hold. If one is forged, they may hold a "
             "payment and its replacement",
@@ -48,23 +46,27 @@ std::optional<std::string> Unconfirmed::add(const Block& block, const std::vecto
   return std::nullopt;
 }
 
-// As among the stragglers, a revocation is always safe. Serial 0 only reads.
+// As among the stragglers, a revocation or a stop is always safe. Serial 0 only reads.
 bool Unconfirmed::has_unsafe_order(const Request& request) const {
-  const auto* operators = std::get_if<OperatorRequest>(&request);
-  return (shown_.may_be_forged || shown_.view_has_risen) && operators != nullptr &&
-         operators->order.serial != 0 && !std::holds_alternative<RevokeGateway>(operators->order.action);
+  const auto* operators = std::get_if<NumberedRequest>(&request);
+  if (operators == nullptr || operators->command.serial == 0) return false;
+  const auto action = decode<NumberedAction>(operators->command.action);
+  const bool is_revocation = action && std::holds_alternative<RevokeGateway>(*action);
+  return (shown_.may_be_forged || shown_.view_has_risen) && !is_revocation;
 }
 
-// One id has one verdict, so it takes two to pay twice.
-bool Unconfirmed::has_unsafe_transfer(const Request& request) {
+// One key has one verdict, so it takes two to pay twice. But a later `read_to` may speak of the ids of a
+// rival block, and so let a key through again once the ledger has forgotten it.
+bool Unconfirmed::has_unsafe_call(const Request& request) {
   const auto* gateways = std::get_if<GatewayRequest>(&request);
-  if (!accepted_.first || gateways == nullptr) return false;
-  for (const Operation& operation : gateways->order.operations) {
-    const auto* transfer = payment_in(operation);
-    if (transfer == nullptr) continue;
-    const std::pair name(gateways->order.gateway, transfer->id);
-    first_transfer_ = first_transfer_.value_or(name);
-    if (accepted_.may_be_forged && name != *first_transfer_) return true;
+  CommandBody body;
+  if (!accepted_.first || gateways == nullptr || !read_body(gateways->command, body)) return false;
+  for (const Call& call : body.calls) {
+    FirstUse& first =
+        keys_.try_emplace({call.book, call.key}, FirstUse{++calls_, call.read_to}).first->second;
+    if (accepted_.may_be_forged && keys_.size() > 1) return true;
+    if (call.read_to > first.lowest_read_to && calls_ - first.call > ring_) return true;
+    first.lowest_read_to = std::min(first.lowest_read_to, call.read_to);
   }
   return false;
 }

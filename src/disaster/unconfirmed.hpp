@@ -5,6 +5,8 @@
 //
 // No disk shows which request replaces which, so the rules never compare the contents of two transfers.
 
+#include <map>
+
 #include "protocol/ordering_messages.hpp"
 
 namespace keelhold {
@@ -17,6 +19,9 @@ class Unconfirmed {
     std::optional<View> locked_in;  // some seat locked it in this view or a later one
     bool is_genuine = false;        // those two seats are honest
   };
+
+  // The ledger remembers the keys of `ring` calls.
+  explicit Unconfirmed(u64 ring) : ring_(ring) {}
 
   // Takes each block of the trail in turn, and says why it is not safe to execute, if it is not. `shown` is
   // the word of f + 1 seats or of the trusted one. `accepted` also takes the word of any seat whose locks the
@@ -35,12 +40,20 @@ class Unconfirmed {
     void add(const Block& block, const Evidence& evidence);
   };
 
-  bool has_unsafe_order(const Request& request) const;
-  bool has_unsafe_transfer(const Request& request);
+  struct FirstUse {
+    u64 call = 0;
+    TransferId lowest_read_to = 0;
+  };
 
+  bool has_unsafe_order(const Request& request) const;
+  bool has_unsafe_call(const Request& request);
+
+  u64 ring_;
   Run shown_;
   Run accepted_;
-  std::optional<std::pair<GatewayId, TransferId>> first_transfer_;  // in `accepted_`
+  // Of the calls in `accepted_`.
+  u64 calls_ = 0;
+  std::map<std::pair<BookId, KeyDigest>, FirstUse> keys_;
 };
 
 }  // namespace keelhold

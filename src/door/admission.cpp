@@ -12,15 +12,20 @@ constexpr std::size_t requests_per_job = 8;
 constexpr Duration check_gap = 400us;
 constexpr std::size_t batch_overhead_bytes = 128;
 
-// A read is much shorter than a transfer, and as much work.
-static_assert(limits::batch_bytes / sizeof(Transfer) <= limits::batch_operations);
+static_assert(limits::batch_bytes / limits::min_operation_bytes <= limits::batch_operations);
 std::size_t bytes_of(const Request& request) {
-  return std::max(encoded_size(request), operation_count(request) * sizeof(Transfer));
+  return std::max(encoded_size(request), operation_count(request) * limits::min_operation_bytes);
+}
+
+// A stop order passes everything that waits, since the payments that it is meant to stop may be among them.
+// Its sender's quota still bounds how many do so at once.
+bool is_urgent(const Request& request) {
+  return std::holds_alternative<StopRequest>(request);
 }
 
 }  // namespace
 
-bool Admission::admit(const Payer& payer, Request request, const Digest& digest, bool is_resend) {
+bool Admission::admit(const Payer& payer, Request request, const Digest& digest) {
   const std::size_t bytes = bytes_of(request);
   if (bytes > limits::to_door_bytes) return false;
   // Without a tag for each seat, replicas check the signature.
@@ -28,8 +33,8 @@ bool Admission::admit(const Payer& payer, Request request, const Digest& digest,
   const bool is_tagged = from_gateway != nullptr && from_gateway->tags.size() == cluster_.seats();
   const std::size_t cost = price::message + operation_count(request) +
                            (is_tagged && !needs_check(payer, request) ? 0 : price::signature_check);
-  Quotas::Item item{{payer, cost, is_resend}, std::move(request), digest};
-  if (has_room() && quotas_.may_start(item)) {
+  Quotas::Item item{{payer, cost}, std::move(request), digest};
+  if (is_urgent(item.request) ? !quotas_.is_held(payer) : has_room() && quotas_.may_start(item)) {
     start(std::move(item), bytes);
   } else {
     quotas_.push(std::move(item));
@@ -160,7 +165,8 @@ void Admission::check(std::vector<Item> items) {
         checking_ -= checked.size();
         for (auto& [item, authentic] : checked) {
           if (authentic) {
-            ready_.push_back(std::move(item));
+            const auto place = is_urgent(item.request) ? ready_.begin() : ready_.end();
+            ready_.insert(place, std::move(item));
           } else {
             if (item.ticket && item.ticket->payer.may_borrow) suspects_.insert(item.ticket->payer.member);
             drop(item);

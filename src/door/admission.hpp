@@ -28,7 +28,7 @@ class Admission {
       : cluster_(cluster), runtime_(runtime), quotas_(quotas), on_forged_(std::move(on_forged)) {}
 
   // False if it is too large for any batch.
-  bool admit(const Payer& payer, Request request, const Digest& digest, bool is_resend);
+  bool admit(const Payer& payer, Request request, const Digest& digest);
   // For batches that ended with their epoch. They go first, and need no second check.
   void repack(const std::vector<SharedBatch>& batches);
 

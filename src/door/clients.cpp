@@ -66,17 +66,17 @@ std::optional<Seat> Clients::seat_of_warden(CallerId caller) const {
 
 std::optional<Payer> Clients::sender_of(CallerId caller, const Request& request) const {
   if (const auto* from_gateway = std::get_if<GatewayRequest>(&request)) {
-    const GatewayOrder& order = from_gateway->order;
-    const auto institution = institution_of(caller, order.gateway);
-    if (!institution || !has_key(caller, order.key)) return std::nullopt;
-    return Payer{*institution, order.gateway};
+    const GatewayCommand& command = from_gateway->command;
+    const auto institution = institution_of(caller, command.gateway);
+    if (!institution || !has_key(caller, command.key)) return std::nullopt;
+    return Payer{*institution, command.gateway};
   }
   const auto* handover = std::get_if<HandoverRequest>(&request);
-  const bool may_send = handover != nullptr
-                            ? handover->order.seat < verifier_.cluster().seats() &&
-                                  has_key(caller, verifier_.warden(handover->order.seat).key)
-                            : is_operator(caller) || (std::get<OperatorRequest>(request).order.serial == 0 &&
-                                                      seat_of_warden(caller));
+  const auto* numbered = std::get_if<NumberedRequest>(&request);
+  const bool is_read = numbered != nullptr && numbered->command.serial == 0;
+  const bool may_send = handover != nullptr ? handover->order.seat < verifier_.cluster().seats() &&
+                                                  has_key(caller, verifier_.warden(handover->order.seat).key)
+                                            : is_operator(caller) || (is_read && seat_of_warden(caller));
   return may_send ? admin_payer(callers_.at(caller).key) : std::nullopt;
 }
 
@@ -146,8 +146,10 @@ void Clients::charge(CallerId caller, std::size_t cost) {
 
 // What the caller sends meanwhile waits in its own buffers.
 void Clients::throttle(CallerId caller, const Payer& payer) {
-  if (const Duration pause = quotas_.throttle_for(payer); pause > 0us)
-    links_.rest(caller, runtime_.now() + pause);
+  const Duration pause = quotas_.throttle_for(payer);
+  if (pause == 0us) return;
+  links_.rest(caller, runtime_.now() + pause);
+  if (payer.may_borrow) throttled_.on_throttled(payer.member, runtime_.now());  // only members may
 }
 
 // What they are told

@@ -5,6 +5,7 @@
 #include "base/allowance.hpp"
 #include "door/quotas.hpp"
 #include "door/replica_directory.hpp"
+#include "door/throttled_members.hpp"
 #include "protocol/control_messages.hpp"
 #include "protocol/verifier.hpp"
 
@@ -25,7 +26,6 @@ class Clients {
   struct Client {
     PublicKey key{};
     std::optional<GatewayId> gateway;  // once it has named its own
-    TransferId next_id = 0;            // above all that it has sent on this connection
   };
 
   // Everything passed by reference outlives it.
@@ -51,6 +51,7 @@ class Clients {
   std::optional<Payer> payer_of(CallerId caller) const;
   void charge(CallerId caller, std::size_t cost);
   void throttle(CallerId caller, const Payer& payer);
+  std::vector<u32> flooders() const { return throttled_.flooding(runtime_.now()); }
   // To be asked once for each probe, before it is answered.
   bool may_answer_probe(CallerId caller);
 
@@ -86,6 +87,7 @@ class Clients {
   KeyLookup find_key_;
 
   boost::unordered_flat_map<CallerId, Caller> callers_;
+  ThrottledMembers throttled_;
   DoorState state_ = DoorState::joining;
   Allowance greetings_;  // that tell of new members
   bool draining_ = false;

@@ -75,7 +75,7 @@ void Door::on_caller_message(CallerId caller, ToDoor message) {
 
 void Door::on_probe(CallerId caller, const Probe& probe) {
   DoorStanding reply{
-      .query = probe.query, .state = ingress_.clients().state_for(caller), .wait = ingress_.wait()};
+      .query = probe.query, .state = ingress_.clients().state_for(caller), .wait = ingress_.wait(caller)};
   if (const auto& newest = ingress_.newest_attested()) reply.attested = *newest;
   for (const auto& [peer, lease] : ingress_.replicas().all()) reply.replicas.push_back(lease);
   // A few at a time, so that a probe stays cheap however many doors there are.

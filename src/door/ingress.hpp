@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "door/admission.hpp"
+#include "door/oldest_requests.hpp"
 #include "door/query_proxy.hpp"
 #include "door/result_collector.hpp"
 #include "protocol/control_messages.hpp"
@@ -53,8 +54,8 @@ class Ingress {
   void set_state(DoorState state);
   void drain(const Drain& drain) { clients_.drain(drain); }
   bool is_open() const { return clients_.is_open(); }
-  // From a request's arrival to its answer, at present.
-  Duration wait() const;
+  // From the arrival of a request of this caller's to its answer, at present.
+  Duration wait(CallerId caller) const;
   const std::shared_ptr<const AttestedHeader>& newest_attested() const { return collector_.newest(); }
   DoorReport report() const;
 
@@ -67,6 +68,7 @@ class Ingress {
     CallerId caller = 0;
     Time since;
     bool is_traced = false;
+    u32 member = 0;
     std::optional<LaneWriter::Place> packed;
     Time packed_at;        // only if it is traced
     bool is_lost = false;  // it was executed, and its result never came
@@ -105,8 +107,10 @@ class Ingress {
   Digest timed_{};
   Time timed_since_;
   Duration last_wait_{};
+  u32 last_waiter_ = 0;  // a member
   Time last_wait_stale_at_;
   Time sweep_at_;
+  OldestRequests oldest_;  // of those that were pending at the last sweep
   LaneWriter::Place executed_at_last_sweep_;
 };
 

@@ -24,15 +24,19 @@ std::optional<HistoryQuery> history_query_in(const ToDoor& message) {
 std::size_t reply_bytes_of(const HistoryQuery& query) {
   constexpr std::size_t overhead = 64;
   const auto proof = [](u64 journal_size) {
-    return overhead + JournalEntry::encoded_bytes + std::bit_width(journal_size) * sizeof(Digest);
+    return overhead + max_entry_bytes + std::bit_width(journal_size) * sizeof(Digest);
   };
   const Overloaded contents{
       [&](const WalkAccount& walk) {
         return std::min<std::size_t>(walk.count, limits::entries_per_query) * proof(walk.journal_size);
       },
       [&](const FindVerdict& find) { return proof(find.journal_size); },
+      [&](const ReadPage& read) {
+        constexpr std::size_t header_bytes = 32 * kib;
+        return header_bytes + std::min(read.page.count * proof(no_position), EntryPage::full_bytes);
+      },
       [&](const ReadJournal& read) {
-        return std::min<std::size_t>(read.count, limits::entries_per_slice) * JournalEntry::encoded_bytes +
+        return std::min<std::size_t>(read.count, limits::entries_per_slice) * max_entry_bytes +
                proof(read.journal_size.value_or(0));
       },
   };

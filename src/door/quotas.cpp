@@ -1,12 +1,18 @@
 #include "door/quotas.hpp"
 
+#include "protocol/limits.hpp"
+
 namespace keelhold {
 namespace {
 
 // Every member may use this much, whoever is kept waiting: 7,000 single transfers a second.
 constexpr std::size_t guaranteed_units_per_ms = 50;
-// Three of the largest requests. More would not hurry a payroll, and everybody waits behind it.
-constexpr std::size_t quota_max = 3072;
+// Three of the largest requests. A flood begins with this much, and everybody waits behind it. So the quota
+// is larger only while some member is using all of it.
+constexpr std::size_t unused_quota_max = 3072;
+constexpr std::size_t fading_reviews = 7;
+// About what replicas execute for one seat.
+constexpr std::size_t max_units_per_ms = 800;
 // What a door is assumed to get through. It only sizes the backlog: 35,000 single transfers.
 constexpr std::size_t door_units_per_ms = 250;
 // Of one member's load, this much raises the others' quotas. So two that flood do not raise each other's far.
@@ -26,9 +32,6 @@ constexpr Duration debt_max = 2s;
 // An estimate may be far too long, so it is made again after this.
 constexpr Duration pause_max = 1s;
 
-// Resends get this much even while new work waits, since a gateway cannot forget an id that has no verdict.
-constexpr std::size_t resends_in_flight_min = 64;
-
 // Medium is what a busy gateway sends once it is kept waiting.
 enum Size : u32 { small, medium, large };
 
@@ -42,9 +45,14 @@ Duration Quotas::round_trip_target() const {
   return latency_margin + 3 * quorum_delay_;
 }
 
+// No member fills more than half of the lane's credit.
+std::size_t Quotas::quota_for(std::size_t units_per_ms) const {
+  return std::min(limits::lane_bytes / limits::min_operation_bytes / 2,
+                  static_cast<std::size_t>(round_trip_target().count()) * units_per_ms / 1000);
+}
+
 std::size_t Quotas::quota_min() const {
-  return std::min(quota_max,
-                  static_cast<std::size_t>(round_trip_target().count()) * guaranteed_units_per_ms / 1000);
+  return quota_for(guaranteed_units_per_ms);
 }
 
 // Half of the others' load comes on top, so the quota never caps a load that is spread over many members.
@@ -68,7 +76,7 @@ void Quotas::charge(const Payer& payer, std::size_t cost) {
       std::min(std::max(until, now) + time_for(cost * member.gateways.size(), payer, member), now + debt_max);
 }
 
-Quotas::Lead Quotas::lead_of(const Payer& payer, const Waiting& waiting) const {
+Quotas::Lead Quotas::lead_of(const Payer& payer) const {
   const auto found = members_.find(payer.member);
   if (found == members_.end()) return {};
   const Member& member = found->second;
@@ -76,29 +84,32 @@ Quotas::Lead Quotas::lead_of(const Payer& payer, const Waiting& waiting) const {
   if (gateway == member.gateways.end()) return {};
   // What fair queueing will serve before the end of this gateway's backlog: of its member, and in all.
   const std::size_t of_member = std::min(gateway->second.backlog * member.gateways.size(), member.backlog);
-  const std::size_t in_all = std::min(of_member * waiting.flow_count(), waiting.cost());
+  const std::size_t in_all = std::min(of_member * waiting_.flow_count(), waiting_.cost());
   return {
       .backlog = std::max(time_for(of_member, payer, member), Duration(in_all * 1000 / door_units_per_ms)),
       .debt = std::max(gateway->second.in_debt_until - runtime_.now(), 0us)};
 }
 
 Duration Quotas::throttle_for(const Payer& payer) const {
-  // A warden's probes must be read however long a stalled cluster has kept its requests waiting. Nor do
-  // other members' resends count, or a gateway's new transfers would wait in its socket until they are done.
-  const Lead lead = lead_of(payer, new_work_);
+  // A warden's probes must be read however long a stalled cluster has kept its requests waiting.
+  const Lead lead = lead_of(payer);
   return std::clamp(lead.debt + (payer.may_borrow ? lead.backlog : 0us) - throttled_beyond, 0us, pause_max);
 }
 
-std::optional<Duration> Quotas::retry_after(const Payer& payer, bool is_resend) const {
-  const Lead lead = lead_of(payer, is_resend ? resends_ : new_work_);
+std::optional<Duration> Quotas::retry_after(const Payer& payer) const {
+  const Lead lead = lead_of(payer);
   if (lead.debt + lead.backlog <= refused_beyond) return std::nullopt;
   return std::min(lead.debt + lead.backlog - throttled_beyond, pause_max);
 }
 
+bool Quotas::is_held(const Payer& payer) const {
+  const auto member = members_.find(payer.member);
+  return member != members_.end() && member->second.is_held;
+}
+
 bool Quotas::may_start(const Ticket& ticket) const {
-  if (ticket.is_resend || new_work_.can_pop()) return false;
-  const auto member = members_.find(ticket.payer.member);
-  return member == members_.end() || !member->second.is_held;
+  if (waiting_.can_pop()) return false;
+  return !is_held(ticket.payer);
 }
 
 void Quotas::push(Item item) {
@@ -106,17 +117,12 @@ void Quotas::push(Item item) {
   Member& member = members_[ticket.payer.member];
   member.backlog += ticket.cost;
   member.gateways[ticket.payer.gateway].backlog += ticket.cost;
-  (ticket.is_resend ? resends_ : new_work_)
-      .push(std::move(item), ticket.payer.member, size_of(ticket.cost), ticket.payer.gateway);
+  waiting_.push(std::move(item), ticket.payer.member, size_of(ticket.cost), ticket.payer.gateway);
 }
 
-// The resends of all members together get half a quota, so that a storm of them cannot fill the lane.
 std::optional<Quotas::Item> Quotas::pop() {
-  const std::size_t for_resends =
-      new_work_.can_pop() ? resends_in_flight_min : std::max(quota_ / 2, quota_min());
-  Waiting& waiting = resends_.can_pop() && resends_in_flight_ < for_resends ? resends_ : new_work_;
-  if (!waiting.can_pop()) return std::nullopt;
-  Item item = waiting.pop();
+  if (!waiting_.can_pop()) return std::nullopt;
+  Item item = waiting_.pop();
   Member& member = members_.at(item.payer.member);
   member.backlog -= item.cost;
   member.gateways.at(item.payer.gateway).backlog -= item.cost;
@@ -127,7 +133,6 @@ void Quotas::start(const Ticket& ticket) {
   review(runtime_.now());
   Member& member = members_[ticket.payer.member];
   set_in_flight(ticket.payer, member, member.in_flight + ticket.cost);
-  if (ticket.is_resend) resends_in_flight_ += ticket.cost;
 }
 
 void Quotas::finish(const Ticket& ticket, std::optional<Duration> round_trip) {
@@ -137,7 +142,6 @@ void Quotas::finish(const Ticket& ticket, std::optional<Duration> round_trip) {
   if (round_trip && member.backlog == 0 && member.in_flight <= quota_min() / 2)
     ++(*round_trip > round_trip_target() ? late_ : prompt_);
   set_in_flight(ticket.payer, member, member.in_flight - ticket.cost);
-  if (ticket.is_resend) resends_in_flight_ -= ticket.cost;
 }
 
 // The last request may take a member beyond its quota, so that none is too large to start.
@@ -146,9 +150,9 @@ void Quotas::set_in_flight(const Payer& payer, Member& member, std::size_t in_fl
   spread_load_ += std::min(in_flight, spread_load_per_member);
   member.in_flight = in_flight;
   const bool is_held = in_flight >= quota_of(payer, member);
+  was_used_up_ = was_used_up_ || (is_held && payer.may_borrow);
   if (is_held == std::exchange(member.is_held, is_held)) return;
-  for (Waiting* waiting : {&new_work_, &resends_})
-    is_held ? waiting->hold(payer.member) : waiting->release(payer.member);
+  is_held ? waiting_.hold(payer.member) : waiting_.release(payer.member);
 }
 
 void Quotas::review(Time now) {
@@ -160,8 +164,13 @@ void Quotas::review(Time now) {
   if (late_ * prompt_per_late > prompt_) {
     quota_ /= 2;
   } else {
-    quota_ = std::min(quota_ + intervals * quota_min() / 2, quota_max);
+    const bool is_wanted = was_used_up_ && intervals <= 1;
+    const std::size_t limit =
+        is_wanted ? quota_for(max_units_per_ms)
+                  : std::max(unused_quota_max, quota_ * fading_reviews / (fading_reviews + intervals));
+    quota_ = std::min(quota_ + std::max(intervals * quota_min() / 2, quota_ / 4), limit);
   }
+  was_used_up_ = false;
   late_ = prompt_ = 0;
 
   for (auto& [id, member] : members_) {

@@ -39,7 +39,6 @@ class Quotas {
   struct Ticket {
     Payer payer;
     std::size_t cost = 0;
-    bool is_resend = false;
   };
 
   struct Item : Ticket {
@@ -57,8 +56,10 @@ class Quotas {
   // refusal costs about as much as an answer.
   Duration throttle_for(const Payer& payer) const;
   // Nothing unless the payer is so far ahead that it is to be refused.
-  std::optional<Duration> retry_after(const Payer& payer, bool is_resend = false) const;
+  std::optional<Duration> retry_after(const Payer& payer) const;
 
+  // Its member's quota is taken by requests that have started.
+  bool is_held(const Payer& payer) const;
   // Whether it need not queue.
   bool may_start(const Ticket& ticket) const;
   void push(Item item);
@@ -92,22 +93,22 @@ class Quotas {
   using Waiting = FairQueue<Item, FairQueue<Item, FairQueue<Item, FifoQueue<Item>>>>;
 
   Duration round_trip_target() const;
+  std::size_t quota_for(std::size_t units_per_ms) const;
   std::size_t quota_min() const;
   std::size_t quota_of(const Payer& payer, const Member& member) const;
   Duration time_for(std::size_t cost, const Payer& payer, const Member& member) const;
-  Lead lead_of(const Payer& payer, const Waiting& waiting) const;
+  Lead lead_of(const Payer& payer) const;
   void set_in_flight(const Payer& payer, Member& member, std::size_t in_flight);
   void review(Time now);
 
   Runtime& runtime_;
   Duration quorum_delay_{};
   boost::unordered_flat_map<u32, Member> members_;
-  Waiting new_work_;
-  Waiting resends_;
-  std::size_t resends_in_flight_ = 0;
+  Waiting waiting_;
   std::size_t spread_load_ = 0;  // in flight, counting only so much of each member's
   std::size_t quota_ = 0;
   Time reviewed_at_;
+  bool was_used_up_ = false;  // since then, by a member that may borrow
   // Since then, the requests of members that ask for little.
   u64 prompt_ = 0;
   u64 late_ = 0;

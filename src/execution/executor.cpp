@@ -5,14 +5,23 @@ namespace {
 
 // Fewer take less time than waking a thread does.
 constexpr u64 least_operations_for_a_job = 8;
+// About 10 ms of work at peak.
+constexpr std::size_t blocks_per_run = 16;
 
-Executor::Finished execute(StateMachine& machine, const Block& block, std::vector<SharedBatch> batches) {
-  Executor::Finished finished{block, std::move(batches)};
-  finished.execution = machine.execute(block, finished.batches);
+u64 operations_in(const std::vector<SharedBatch>& batches) {
+  u64 operations = 0;
+  for (const SharedBatch& batch : batches) operations += batch->operations();
+  return operations;
+}
+
+// Fills in all but the block and its batches.
+void execute(StateMachine& machine, Executor::Finished& finished) {
+  const Position first = machine.ledger().journal().size();
+  finished.execution = machine.execute(finished.block, finished.batches);
+  if (finished.execution.needs_later_release) return;
   finished.sealed = machine.ledger().journal().take_sealed();
+  finished.counts = count_entries(machine.ledger().journal(), finished.sealed, first);
   if (finished.execution.is_checkpoint) finished.checkpoint = machine.snapshot();
-  machine.prepare_snapshot();
-  return finished;
 }
 
 }  // namespace
@@ -20,54 +29,117 @@ Executor::Finished execute(StateMachine& machine, const Block& block, std::vecto
 Executor::Executor(Runtime& runtime, StateMachine machine)
     : runtime_(&runtime),
       machine_(std::make_shared<StateMachine>(std::move(machine))),
-      chain_(machine_->chain()) {
-  for (GatewayId gateway = 0; gateway < machine_->ledger().gateway_count(); ++gateway) copy_gateway(gateway);
+      chain_(machine_->chain()),
+      report_(report_of(machine_->ledger().state(), counts_)) {
+  for (GatewayId gateway = 0; gateway < machine_->ledger().gateway_count(); ++gateway)
+    gateways_.push_back(machine_->ledger().gateway(gateway));
 }
 
 std::optional<AdmittedGateway> Executor::gateway(GatewayId gateway) const {
   return gateway < gateways_.size() ? gateways_[gateway] : std::nullopt;
 }
 
+LedgerReport Executor::report() const {
+  return is_busy() ? report_ : report_of(machine_->ledger().state(), counts_);
+}
+
 const StateMachine& Executor::machine() const {
-  KEELHOLD_ASSERT(!busy_);
+  KEELHOLD_ASSERT(!is_busy());
   return *machine_;
 }
 
-void Executor::start(const Block& block, std::vector<SharedBatch> batches) {
-  KEELHOLD_ASSERT(!busy_);
-  busy_ = true;
-  u64 operations = 0;
-  for (const SharedBatch& batch : batches) operations += batch->operations();
-  if (operations < least_operations_for_a_job) {
-    *finished_ = execute(*machine_, block, std::move(batches));
-    return;
+std::vector<Executor::Executed> Executor::execute_run(StateMachine& machine, std::vector<Finished> blocks) {
+  std::vector<Executed> run;
+  const Ledger& ledger = machine.ledger();
+  for (Finished& block : blocks) {
+    execute(machine, block);
+    run.push_back(
+        {std::move(block), machine.chain(), ledger.state().counters().version, ledger.gateway_count()});
+    const Execution& execution = run.back().finished.execution;
+    for (const GatewayId gateway : execution.gateways_named)
+      run.back().gateways_named.emplace_back(gateway, ledger.gateway(gateway));
+    if (execution.ends_epoch || execution.needs_later_release) break;
   }
+  return run;
+}
+
+void Executor::start_job(std::vector<Finished> blocks) {
+  output_->is_job_running = true;
   runtime_->run(
       Queue::execute,
-      [machine = machine_, block, batches = std::move(batches)]() mutable {
-        return execute(*machine, block, std::move(batches));
+      [machine = machine_, blocks = std::move(blocks)]() mutable {
+        return execute_run(*machine, std::move(blocks));
       },
-      [slot = finished_](Finished finished) { *slot = std::move(finished); });
+      [output = output_](std::vector<Executed> run) {
+        output->is_job_running = false;
+        std::ranges::move(run, std::back_inserter(output->untaken));
+      });
+}
+
+void Executor::execute_now(Finished block) {
+  output_->untaken.push_back(std::move(execute_run(*machine_, {std::move(block)}).front()));
+}
+
+void Executor::execute_ahead(const std::function<const Block*(Height)>& decided, const BatchFinder& find) {
+  if (output_->is_job_running || output_->untaken.size() > blocks_per_run) return;
+  if (!machine_->ledger().clearing().is_runnable()) return;
+  Chain chain = machine_->chain();
+  std::vector<Finished> blocks;
+  u64 operations = 0;
+  while (blocks.size() < blocks_per_run) {
+    const Block* block = decided(chain.header.height + 1);
+    auto batches = block != nullptr ? gather(machine_->cluster(), chain, *block, find) : std::nullopt;
+    if (!batches) break;
+    operations += operations_in(*batches);
+    blocks.push_back({*block, std::move(*batches)});
+    chain.header.height = block->height;
+    raise_tips(chain.tips, block->tips);
+  }
+  if (operations >= least_operations_for_a_job) start_job(std::move(blocks));
+}
+
+void Executor::start(const Block& block, std::vector<SharedBatch> batches) {
+  KEELHOLD_ASSERT(!has_started_ && block.height == height() + 1);
+  has_started_ = true;
+  if (is_ahead()) {
+    KEELHOLD_ASSERT(output_->untaken.empty() || output_->untaken.front().finished.block == block);
+  } else if (operations_in(batches) < least_operations_for_a_job) {
+    execute_now({block, std::move(batches)});
+  } else {
+    start_job({{block, std::move(batches)}});
+  }
 }
 
 Executor::Finished Executor::execute_here(const Block& block, std::vector<SharedBatch> batches) {
-  KEELHOLD_ASSERT(!busy_);
-  *finished_ = execute(*machine_, block, std::move(batches));
-  return *take_finished();
+  KEELHOLD_ASSERT(!is_busy());
+  has_started_ = true;
+  execute_now({block, std::move(batches)});
+  return take_finished().value_or(Finished{.execution = {.needs_later_release = true}});
 }
 
 std::optional<Executor::Finished> Executor::take_finished() {
-  if (!*finished_) return std::nullopt;
-  busy_ = false;
-  chain_ = machine_->chain();
-  for (const GatewayId gateway : (*finished_)->execution.gateways_named) copy_gateway(gateway);
-  return std::exchange(*finished_, std::nullopt);
-}
-
-void Executor::copy_gateway(GatewayId gateway) {
-  const Ledger& ledger = machine_->ledger();
-  gateways_.resize(ledger.gateway_count());
-  if (gateway < gateways_.size()) gateways_[gateway] = ledger.gateway(gateway);
+  if (!has_started_ || output_->untaken.empty()) return std::nullopt;
+  Executed next = std::move(output_->untaken.front());
+  output_->untaken.pop_front();
+  if (next.finished.execution.needs_later_release) {
+    // It stays busy, so that nothing reads the state again.
+    runtime_->halt({fmt::format("block {} raises the ledger to a version from a later release",
+                                next.finished.block.height)});
+    return std::nullopt;
+  }
+  has_started_ = false;
+  chain_ = std::move(next.chain);
+  counts_.add(next.finished.counts);
+  if (const Time now = runtime_->now(); !is_ahead() && now >= reported_at_ + 1s) {
+    report_ = report_of(machine_->ledger().state(), counts_);
+    reported_at_ = now;
+  }
+  report_.version = next.version;
+  gateways_.resize(next.gateway_count);
+  for (const auto& [gateway, admitted] : next.gateways_named) {
+    if (gateway < gateways_.size()) gateways_[gateway] = admitted;
+  }
+  return std::move(next.finished);
 }
 
 }  // namespace keelhold

@@ -24,8 +24,12 @@ constexpr u64 most_runs_per_checkpoint = 4096;
 // A small ledger is cheaper to write than that much is to replay, and a slow cluster takes minutes to get so
 // far. So it also has a checkpoint whenever agreed time begins a new span, if that is worth its cost.
 constexpr Duration checkpoint_span = 5s;
-constexpr u64 accounts_written_per_count = 6;
+constexpr u64 bytes_written_per_count = 120;
 constexpr u64 least_count_for_checkpoint = 2000;
+// Each trigger grows by itself for so much state. That keeps the rate at which checkpoints are written nearly
+// the same for a state of any size. With rarer ones, a successor would have more to replay and to log, and
+// the log of a large state would outgrow its checkpoints. See journal/large-state.md.
+constexpr u64 mib_per_scale_step = 256;
 // A seat may hand over again after this many blocks, even if their dates say that it is too early. The last
 // handover may have been dated in the future. In an idle cluster, the warden's own retries make the blocks.
 constexpr u64 handover_gap_blocks = 128;
@@ -67,22 +71,24 @@ ResultRange& range_for(const Batch& batch, std::vector<LaneResults>& lanes, u32 
   return range;
 }
 
+template <class Kind, class Action>
+std::optional<GatewayId> gateway_in(const Expected<Action>& action) {
+  const Kind* kind = action ? std::get_if<Kind>(&*action) : nullptr;
+  return kind != nullptr ? std::optional(kind->gateway) : std::nullopt;
+}
+
 std::optional<GatewayId> gateway_named_by(const Request& request) {
-  const auto* signed_order = std::get_if<OperatorRequest>(&request);
-  if (signed_order == nullptr) return std::nullopt;
-  const OperatorAction& action = signed_order->order.action;
-  if (const auto* admission = std::get_if<AdmitGateway>(&action)) return admission->gateway;
-  if (const auto* revocation = std::get_if<RevokeGateway>(&action)) return revocation->gateway;
-  return std::nullopt;
+  if (const auto* stop = std::get_if<StopRequest>(&request))
+    return gateway_in<StopGateway>(decode<StopAction>(stop->command.action));
+  const auto* numbered = std::get_if<NumberedRequest>(&request);
+  if (numbered == nullptr) return std::nullopt;
+  const auto action = decode<NumberedAction>(numbered->command.action);
+  const AdmitGateway* admitted = action ? admission_in(*action) : nullptr;
+  return admitted != nullptr ? admitted->gateway : gateway_in<RevokeGateway>(action);
 }
 
 u64 count_worth_a_checkpoint(const Ledger& ledger) {
-  const u64 rows = ledger.accounts().size() + ledger.gateway_count();
-  return std::max(least_count_for_checkpoint, rows / accounts_written_per_count);
-}
-
-bool begins_span(Time before, Time after) {
-  return after.time_since_epoch() / checkpoint_span > before.time_since_epoch() / checkpoint_span;
+  return std::max(least_count_for_checkpoint, ledger.state_bytes() / bytes_written_per_count);
 }
 
 // No earlier than the journal's last entry, whatever the clocks say by now.
@@ -91,9 +97,8 @@ Time first_time(const Genesis& genesis) {
   return genesis.invented ? genesis.invented->ends : Time{};
 }
 
-Snapshot snapshot_of(const Chain& chain, RecentVerdicts& recent, Ledger& ledger) {
+Snapshot snapshot_of(const Chain& chain, Ledger& ledger) {
   Snapshot pages{std::make_shared<const Bytes>(encode(chain))};
-  recent.share_into(pages);
   std::ranges::move(ledger.snapshot(), std::back_inserter(pages));
   return pages;
 }
@@ -112,8 +117,7 @@ Snapshot StateMachine::first_snapshot(const Cluster& cluster, Ledger& ledger) {
       .terms = {.roster = roster, .first_keys = std::vector<PublicKey>(cluster.seats())},
       .handovers = std::vector<LastHandover>(cluster.seats()),
   };
-  RecentVerdicts none;
-  return snapshot_of(chain, none, ledger);
+  return snapshot_of(chain, ledger);
 }
 
 Snapshot StateMachine::snapshot_after(const BlockHeader& last, const Roster& roster, Ledger& ledger) {
@@ -134,51 +138,40 @@ Snapshot StateMachine::snapshot_after(const BlockHeader& last, const Roster& ros
       .handovers = std::vector<LastHandover>(roster.size()),
       .last_checkpoint = header.height,
   };
-  RecentVerdicts none;
-  return snapshot_of(chain, none, ledger);
+  return snapshot_of(chain, ledger);
 }
 
-Expected<StateMachine> StateMachine::restore(const Cluster& cluster, const Snapshot& pages) {
+Expected<StateMachine> StateMachine::restore(const Cluster& cluster, const Snapshot& pages,
+                                             const IndexSeed& seed) {
   if (pages.empty()) return failure("the checkpoint has no pages");
   auto chain = decode<Chain>(*pages.front());
   if (!chain || !is_sound(cluster, *chain)) return failure("the checkpoint's first page is malformed");
-  UnreadPages unread = UnreadPages(pages).subspan(1);
-  auto recent = RecentVerdicts::restore(chain->recent_verdicts, unread);
-  KEELHOLD_TRY(recent);
-  auto ledger = Ledger::restore(cluster, Snapshot(unread.begin(), unread.end()));
+  auto ledger = Ledger::restore(cluster, UnreadPages(pages).subspan(1), seed);
   KEELHOLD_TRY(ledger);
-  return StateMachine(cluster, std::move(*chain), std::move(*recent), std::move(*ledger));
+  return StateMachine(cluster, std::move(*chain), std::move(*ledger));
 }
 
 Snapshot StateMachine::snapshot() {
-  return snapshot_of(chain_, recent_, ledger_);
+  return snapshot_of(chain_, ledger_);
 }
 
-// In the second half of the way to it, when the last one has been written and its memory is free again.
-void StateMachine::prepare_snapshot() {
-  const Genesis& genesis = cluster_->genesis();
-  const auto share = [](u64 part, u64 whole) {
-    return static_cast<double>(part) / static_cast<double>(whole);
-  };
-  const u64 operations = std::min(genesis.checkpoint_operations, count_worth_a_checkpoint(ledger_));
-  const double way = std::max(share(height().value - chain_.last_checkpoint.value, genesis.checkpoint_blocks),
-                              share(chain_.operations_since_checkpoint, operations));
-  const double copied = std::clamp(2 * way - 1, 0.0, 1.0);
-  ledger_.prepare_snapshot(copied);
-  recent_.copy_ahead(copied);
+u64 StateMachine::scaled(u64 for_small_state) const {
+  const auto grown = static_cast<unsigned __int128>(for_small_state) *
+                     (mib_per_scale_step + ledger_.state_bytes() / mib) / mib_per_scale_step;
+  return static_cast<u64>(std::min<unsigned __int128>(grown, largest_count));
 }
 
-std::optional<std::vector<SharedBatch>> StateMachine::gather(const Block& block,
-                                                             const BatchFinder& find) const {
-  const bool is_next = block.epoch == chain_.terms.epoch && block.height == height() + 1;
-  if (!is_next || !is_well_formed(*cluster_, block.tips)) return std::nullopt;
+std::optional<std::vector<SharedBatch>> gather(const Cluster& cluster, const Chain& chain, const Block& block,
+                                               const BatchFinder& find) {
+  const bool is_next = block.epoch == chain.terms.epoch && block.height == chain.header.height + 1;
+  if (!is_next || !is_well_formed(cluster, block.tips)) return std::nullopt;
   // No seat is always first to the money.
   Tips tips = block.tips;
-  const LaneId first{static_cast<Seat>(block.height.value % cluster_->seats())};
+  const LaneId first{static_cast<Seat>(block.height.value % cluster.seats())};
   std::ranges::rotate(tips, std::ranges::lower_bound(tips, first, {}, &Tip::lane));
   std::vector<SharedBatch> batches;
   for (Tip tip : tips | std::views::reverse) {
-    const Tip executed = tip_in(chain_.tips, tip.lane);
+    const Tip executed = tip_in(chain.tips, tip.lane);
     while (tip.number > 0 && tip.id() > executed.id()) {
       const SharedBatch found = find(tip);
       if (found == nullptr) return std::nullopt;
@@ -198,19 +191,31 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   header.block = digest_of(block);
   chain_.blocks = extend_chain(chain_.blocks, header.block);
   block_time_ = is_date(block.time) ? block.time : header.time;
-  const Time time_before = std::exchange(header.time, std::max(header.time, block_time_));
+  const Time time_before = header.time;
 
   Execution execution;
   std::size_t requests = 0;
-  for (const SharedBatch& batch : batches) requests += batch->size();
+  std::vector<Digest> digests;
+  digests.reserve(batches.size());
+  for (const SharedBatch& batch : batches) {
+    requests += batch->size();
+    digests.push_back(batch->digest());
+  }
+  ClearingLedger& clearing = ledger_.clearing();
+  clearing.begin_block(std::max(header.time, block_time_), block_time_, digests);
+  execution.operations =
+      (ledger_.state().counters().journal_size - ledger_.journal().size()) / entries_per_count;
   MerkleTree tree;
   tree.reserve(requests);
   for (const SharedBatch& batch : batches) execute(*batch, execution, tree);
+  if (!clearing.is_runnable()) return {.needs_later_release = true};
+  ledger_.append_written();
+  header.time = clearing.time();
   const MerklePaths paths(tree);
   for (LaneResults& own : execution.lanes) own.range.border = paths.border(own.range.first, own.range.count);
   chain_.runs_since_checkpoint += runs_opened(chain_.tips, block.tips);
   if (header.time > time_before)
-    chain_.runs_since_checkpoint = std::min(chain_.runs_since_checkpoint, runs_per_checkpoint);
+    chain_.runs_since_checkpoint = std::min(chain_.runs_since_checkpoint, scaled(runs_per_checkpoint));
   header.result_count = static_cast<u32>(tree.size());
   header.results_root = tree.root();
   header.journal_size = ledger_.journal().size();
@@ -224,7 +229,6 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   execution.ends_epoch = begins_era || header.roster != chain_.terms.roster;
   if (execution.ends_epoch) begin_epoch(block);
 
-  chain_.recent_verdicts = recent_.size();
   chain_.operations_since_checkpoint += execution.operations;
   execution.is_checkpoint = is_checkpoint_due(time_before);
   if (execution.is_checkpoint) {
@@ -238,70 +242,81 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
 void StateMachine::execute(const Batch& batch, Execution& execution, MerkleTree& tree) {
   if (batch.size() == 0) return;
   ResultRange& range = range_for(batch, execution.lanes, static_cast<u32>(tree.size()));
-  // Each request is decoded a turn early, so that its accounts come from memory while the one before runs.
-  std::array<Request, 2> decoded;
-  const auto fetch = [&](std::size_t index) {
+  // Each request is decoded two turns early, so that its rows come from memory while those before it run.
+  const auto slot = [&](std::size_t index) -> Decoded& { return decoded_[index % decoded_.size()]; };
+  const auto decode_at = [&](std::size_t index) {
     if (index >= batch.size()) return;
-    Request& request = decoded[index % decoded.size()];
-    batch.read(index, request);
-    if (const auto* kind = std::get_if<GatewayRequest>(&request)) {
-      ledger_.prefetch(kind->order);
-      recent_.prefetch(kind->order);
-    }
+    Decoded& decoded = slot(index);
+    batch.read(index, decoded.request);
+    const auto* from_gateway = std::get_if<GatewayRequest>(&decoded.request);
+    decoded.has_body = from_gateway != nullptr && read_body(from_gateway->command, decoded.body);
+    prefetch(decoded, Prefetch::addresses);
   };
-  fetch(0);
-  for (std::size_t index = 0; index < batch.size(); ++index) {
-    fetch(index + 1);
-    const Request& request = decoded[index % decoded.size()];
-    const u64 entries_before = ledger_.journal().size();
-    const Digest& digest = batch.request_digest(index);
-    const Result result{digest, execute(request, digest)};
+  decode_at(0);
+  decode_at(1);
+  const u64& entries = ledger_.state().counters().journal_size;
+  for (std::size_t index = 0; index < batch.size() && ledger_.clearing().is_runnable(); ++index) {
+    decode_at(index + 2);
+    if (index + 1 < batch.size()) prefetch(slot(index + 1), Prefetch::rows);
+    const Request& request = slot(index).request;
+    const u64 entries_before = entries;
+    execute(slot(index), batch.request_digest(index));
     const std::size_t offset = range.results.size();
-    range.results.resize(offset + encoded_size(result));
-    encode_at(range.results.data() + offset, result);
+    append_encoded(range.results, result_);
     tree.append(digest_of_encoding(Result::domain, ByteView(range.results).subspan(offset)));
+    if (entries > entries_before && slot(index).has_body) {
+      LaneResults& own = execution.lanes.back();
+      ++own.paid_requests;
+      own.paid_operations +=
+          static_cast<u32>(std::min<u64>(entries - entries_before, operation_count(request)));
+    }
     if (const auto gateway = gateway_named_by(request)) execution.gateways_named.push_back(*gateway);
-    execution.operations += 1 + std::max((ledger_.journal().size() - entries_before) / entries_per_count,
-                                         result.operations.size() / idle_operations_per_count);
+    execution.operations += 1 + std::max((entries - entries_before) / entries_per_count,
+                                         operation_count(request) / idle_operations_per_count);
   }
 }
 
-std::vector<OperationResult> StateMachine::execute(const Request& request, const Digest& digest) {
-  const Time time = chain_.header.time;
-  return std::visit(
-      Overloaded{
-          [&](const GatewayRequest& kind) {
-            std::vector<OperationResult> results = ledger_.execute(kind.order, time);
-            recent_.remember_or_repeat(kind.order, digest, results);
-            return results;
-          },
-          [&](const OperatorRequest& kind) { return std::vector{execute(kind.order)}; },
-          [&](const HandoverRequest& kind) {
-            return std::vector{OperationResult{hand_over(kind.order), ledger_.journal().size()}};
-          },
-      },
-      request);
+void StateMachine::prefetch(const Decoded& decoded, Prefetch stage) const {
+  if (!decoded.has_body) return;
+  keelhold::prefetch(ledger_.state(), std::get<GatewayRequest>(decoded.request).command, decoded.body, stage);
 }
 
-OperationResult StateMachine::execute(const OperatorOrder& order) {
-  Time& time = chain_.header.time;
-  time = ledger_.time_set_by(order, block_time_).value_or(time);
-  return ledger_.execute(order, time);
+void StateMachine::execute(const Decoded& decoded, const Digest& digest) {
+  ClearingLedger& clearing = ledger_.clearing();
+  result_.request = digest;
+  std::visit(Overloaded{
+                 [&](const GatewayRequest& kind) {
+                   if (result_.for_gateway() == nullptr) result_.body = GatewayResult{};
+                   clearing.execute(kind.command, decoded.has_body ? &decoded.body : nullptr, digest,
+                                    std::get<GatewayResult>(result_.body));
+                 },
+                 [&](const HandoverRequest& kind) {
+                   result_.body = OperatorResult{.disposition = hand_over(kind.order),
+                                                 .position = ledger_.state().counters().journal_size};
+                 },
+                 [&](const auto& of_operators) {
+                   // A recovery that found no book had nowhere to note that ids may be lost.
+                   const bool owes_leap = cluster_->genesis().descent && clearing.state().books().size() == 0;
+                   result_.body = clearing.execute(of_operators.command);
+                   if (owes_leap) clearing.skip_lost_ids(clearing.time());
+                 },
+             },
+             decoded.request);
 }
 
-Outcome StateMachine::hand_over(const HandoverOrder& order) {
+Disposition StateMachine::hand_over(const HandoverOrder& order) {
   BlockHeader& header = chain_.header;
-  if (order.seat >= cluster_->seats() || order.to <= order.from) return Outcome::invalid;
+  if (order.seat >= cluster_->seats() || order.to <= order.from) return Disposition::invalid;
   const bool begins_term = term_of(order.to) > term_of(header.roster[order.seat]);
-  if (!begins_term && header.roster[order.seat] != order.from) return Outcome::decided_earlier;
+  if (!begins_term && header.roster[order.seat] != order.from) return Disposition::decided_earlier;
   // So that a faulty warden cannot end epochs without pause.
   LastHandover& last = chain_.handovers[order.seat];
   const bool is_soon = block_time_ < last.time + cluster_->genesis().min_handover_gap &&
                        header.height < last.height + handover_gap_blocks;
-  if (!begins_term && is_soon) return Outcome::too_early;
+  if (!begins_term && is_soon) return Disposition::too_early;
   last = {block_time_, header.height, order.first_key};
   header.roster[order.seat] = order.to;
-  return Outcome::ok;
+  return Disposition::executed;
 }
 
 // The leader has just proved itself, so it stays, unless it is the one that leaves. No timeout is needed.
@@ -324,9 +339,13 @@ bool StateMachine::is_checkpoint_due(Time time_before) const {
   // Honest replicas in a stalled cluster may be a pipeline apart, and must still have a checkpoint in common.
   if (blocks < limits::pipeline_depth) return false;
   const u64 runs = chain_.runs_since_checkpoint;
-  const bool is_worth_one = operations >= count_worth_a_checkpoint(ledger_) || runs >= runs_per_checkpoint;
-  return blocks >= genesis.checkpoint_blocks || operations >= genesis.checkpoint_operations ||
-         runs >= most_runs_per_checkpoint || (begins_span(time_before, chain_.header.time) && is_worth_one);
+  const bool is_worth_one =
+      operations >= count_worth_a_checkpoint(ledger_) || runs >= scaled(runs_per_checkpoint);
+  const Duration span(scaled(checkpoint_span.count()));
+  const bool begins_span =
+      chain_.header.time.time_since_epoch() / span > time_before.time_since_epoch() / span;
+  return blocks >= scaled(genesis.checkpoint_blocks) || operations >= scaled(genesis.checkpoint_operations) ||
+         runs >= scaled(most_runs_per_checkpoint) || (begins_span && is_worth_one);
 }
 
 }  // namespace keelhold

@@ -3,7 +3,7 @@
 #include "consensus/context.hpp"
 #include "consensus/cut.hpp"
 #include "ledger/ledger.hpp"
-#include "ledger/recent_verdicts.hpp"
+#include "ledger/prefetch.hpp"
 #include "protocol/door_link_messages.hpp"
 
 namespace keelhold {
@@ -24,27 +24,37 @@ struct Chain {
   std::vector<LastHandover> handovers;  // by seat
   Height last_checkpoint;
   u64 operations_since_checkpoint = 0;
-  RecentVerdicts::Size recent_verdicts;  // in a snapshot, their pages come before the ledger's
-  u64 runs_since_checkpoint = 0;         // that superseded another
-  Digest blocks{};                       // of the BlockChain through this height
+  u64 runs_since_checkpoint = 0;  // that superseded another
+  Digest blocks{};                // of the BlockChain through this height
 };
 
 // Ready to be sent to the lane's writer, so that the thread that votes does nothing for a single request.
 struct LaneResults {
   LaneId lane;
   ResultRange range;
+  // Gateways' requests among them that wrote to the journal, and their operations that did.
+  u32 paid_requests = 0;
+  u32 paid_operations = 0;
 };
 
 struct Execution {
   std::vector<LaneResults> lanes;         // in the order of execution; several for a lane with many results
   Tips tips;                              // reached in the block's own epoch
-  std::vector<GatewayId> gateways_named;  // by operators' orders
+  std::vector<GatewayId> gateways_named;  // by operators' commands
   u64 operations = 0;
   bool ends_epoch = false;
   bool is_checkpoint = false;
+  // The block has raised the ledger's version beyond this release. Nothing else here is then of any use, nor
+  // is the state: attest nothing, and store nothing.
+  bool needs_later_release = false;
 };
 
 using BatchFinder = std::function<SharedBatch(const Tip& tip)>;
+
+// The batches that the block after `chain` takes in, in order of execution. Nothing if one is missing.
+// `find` is asked for them last to first, and for none after one that it lacks.
+std::optional<std::vector<SharedBatch>> gather(const Cluster& cluster, const Chain& chain, const Block& block,
+                                               const BatchFinder& find);
 
 // The replicated state: a pure function of the blocks.
 class StateMachine {
@@ -53,42 +63,50 @@ class StateMachine {
   static Snapshot first_snapshot(const Cluster& cluster, Ledger& ledger);
   // The checkpoint that follows the last block of an earlier format, and begins an epoch with this roster.
   static Snapshot snapshot_after(const BlockHeader& last, const Roster& roster, Ledger& ledger);
-  // The pages are untrusted input.
-  static Expected<StateMachine> restore(const Cluster& cluster, const Snapshot& pages);
+  // The pages are untrusted input. A replica must draw `seed` at random.
+  static Expected<StateMachine> restore(const Cluster& cluster, const Snapshot& pages,
+                                        const IndexSeed& seed = {});
 
-  // The batches that the next block takes in, in order of execution. Nothing if one is missing.
-  // `find` is asked for them last to first, and for none after one that it lacks.
-  std::optional<std::vector<SharedBatch>> gather(const Block& block, const BatchFinder& find) const;
+  std::optional<std::vector<SharedBatch>> gather(const Block& block, const BatchFinder& find) const {
+    return keelhold::gather(*cluster_, chain_, block, find);
+  }
   Execution execute(const Block& block, const std::vector<SharedBatch>& batches);
 
   Snapshot snapshot();
-  // After each block, to spread the cost of the next checkpoint. It changes no result.
-  void prepare_snapshot();
 
+  const Cluster& cluster() const { return *cluster_; }
   const Chain& chain() const { return chain_; }
   Height height() const { return chain_.header.height; }
+  // A trigger of checkpoints, or a limit on the log between them, as it is for a state of this size.
+  u64 scaled(u64 for_small_state) const;
   Ledger& ledger() { return ledger_; }
   const Ledger& ledger() const { return ledger_; }
 
  private:
-  StateMachine(const Cluster& cluster, Chain chain, RecentVerdicts recent, Ledger ledger)
-      : cluster_(&cluster),
-        chain_(std::move(chain)),
-        recent_(std::move(recent)),
-        ledger_(std::move(ledger)) {}
+  // A request on its way to execution. Its memory is used again and again.
+  struct Decoded {
+    Request request;
+    CommandBody body;
+    bool has_body = false;  // it is a gateway's, and well formed
+  };
+
+  StateMachine(const Cluster& cluster, Chain chain, Ledger ledger)
+      : cluster_(&cluster), chain_(std::move(chain)), ledger_(std::move(ledger)) {}
 
   void execute(const Batch& batch, Execution& execution, MerkleTree& tree);
-  std::vector<OperationResult> execute(const Request& request, const Digest& digest);
-  OperationResult execute(const OperatorOrder& order);
-  Outcome hand_over(const HandoverOrder& order);
+  void prefetch(const Decoded& decoded, Prefetch stage) const;
+  // Into `result_`.
+  void execute(const Decoded& decoded, const Digest& digest);
+  Disposition hand_over(const HandoverOrder& order);
   void begin_epoch(const Block& last);
   bool is_checkpoint_due(Time time_before) const;
 
   const Cluster* cluster_;
   Chain chain_;
-  RecentVerdicts recent_;
   Ledger ledger_;
   Time block_time_;  // while a block executes: what the seats' clocks agreed on for it
+  std::array<Decoded, 3> decoded_;
+  Result result_;
 };
 
 }  // namespace keelhold

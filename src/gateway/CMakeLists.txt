@@ -1,1 +1,1 @@
-keelhold_layer(gateway USES keelhold_client keelhold_http)
+keelhold_layer(gateway USES keelhold_client keelhold_http ${sqlite_archive})

@@ -26,12 +26,10 @@ struct OldTransfer {
 };
 
 // Under which cluster, and which admission of the book's own gateway, a payment is taken in.
-struct Admission {
+struct OldAdmission {
   Digest cluster{};
   PublicKey key{};
   u64 admissions = 0;
-
-  bool operator==(const Admission&) const = default;
 };
 
 // What an outbox says of one key.
@@ -39,21 +37,29 @@ struct OldKey {
   // For each transfer of the call: itself, and then each release that took its place. None is empty.
   std::vector<std::vector<OldTransfer>> transfers;
   // The outbox's ids from `held_below` on were taken in under this admission. It never sent lower ones again.
-  Admission admission;
+  OldAdmission admission;
   TransferId held_below = 0;
 };
 
 // What the ledger says of the book now.
 struct OldBook {
   TransferId last_old_id = 0;
-  Admission admission;
+  Digest cluster{};
+  u64 admissions = 0;  // of the book's own gateway, whoever signs. A new signing key raises it too
 };
+
+struct OldEntry {
+  Position position = 0;
+  JournalEntry entry;
+};
+
+// The proved entry that decides each id.
+using OldEntries = std::map<TransferId, OldEntry>;
 
 // A caller's request with an old key.
 struct OldKeyRequest {
   std::optional<std::vector<OldPayment>> payments;  // nothing for a cancellation
-  // The proved entry that decides each id of old_ids_of().
-  std::map<TransferId, ProvenEntry> old_entries;
+  OldEntries old_entries;                           // for old_ids_of()
   // Whether any entry since the upgrade has the key. The last 31 days are not enough, since an old outbox
   // never forgets a key, and would have it paid again.
   bool is_in_new_journal = false;
@@ -69,12 +75,19 @@ struct OldKeyRuling {
   };
 
   Step step = Step::cancel;
-  // With tell_old_verdicts: each transfer's entry, or nothing if it is discarded.
-  std::vector<std::optional<ProvenEntry>> verdicts;
+  // With tell_old_verdicts: each transfer's entry. One that has none will never be paid.
+  std::vector<std::optional<OldEntry>> verdicts;
 };
 
 // The ids whose entries a ruling needs. Higher ones have no old entry, and may now be other payments'.
 std::vector<TransferId> old_ids_of(const OldKey& key, const OldBook& book);
+
+// The verdict on a transfer, given with its releases. Null if it has none in format 1.
+const OldEntry* old_entry_of(const std::vector<OldTransfer>& releases, const OldBook& book,
+                             const OldEntries& entries);
+
+// A held payment was given up by a release with the amount 0.
+bool is_old_discard(const JournalEntry& entry);
 
 // The key must come from an outbox that has the book's last old payment.
 OldKeyRuling rule_on(const OldKey& key, const OldBook& book, const OldKeyRequest& request);

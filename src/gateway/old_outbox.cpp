@@ -4,6 +4,8 @@
 #include <sqlite3.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "base/files.hpp"
 #include "os/descriptor.hpp"
 
@@ -17,7 +19,7 @@ struct GatewayRecord {
   Digest ledger{};
   GatewayId gateway = 0;
   TransferId next_id = 0;
-  Admission admission;
+  OldAdmission admission;
   TransferId held_below = 0;
   u64 total = 0;
   Duration running_time{};
@@ -49,6 +51,11 @@ u64 checksum_of(ByteView bytes) {
   return std::bit_cast<std::array<u64, 4>>(sha256({bytes}))[0];
 }
 
+// No caller's key had a space, so the outbox used such keys for its own notes.
+bool is_note(std::string_view key) {
+  return key.find(' ') != std::string_view::npos;
+}
+
 std::string uri_of(const std::filesystem::path& file, std::string_view query) {
   std::string uri = "file:";
   for (const char byte : file.native()) uri += fmt::format("%{:02x}", static_cast<u8>(byte));
@@ -66,6 +73,7 @@ Expected<OldOutbox> OldOutbox::open(const std::filesystem::path& file, const Dig
   KEELHOLD_TRY(outbox.connect());
   KEELHOLD_TRY(outbox.check_totals(ledger, book));
   if (last.id != 0) KEELHOLD_TRY(outbox.check_has(last));
+  KEELHOLD_TRY(outbox.load_unfinished(last.id));
   return outbox;
 }
 
@@ -103,6 +111,7 @@ Expected<> OldOutbox::check_totals(const Digest& ledger, GatewayId book) {
     return failure("{} is the outbox of another gateway or cluster", file_.string());
   admission_ = record->admission;
   held_below_ = record->held_below;
+  next_id_ = record->next_id;
   u64 total = 0;
   u64 newest_origins = 0;
   const auto adding_to = [](u64& sum) {
@@ -143,22 +152,78 @@ Expected<> OldOutbox::check_has(const LastPayment& last) const {
 }
 
 Expected<std::optional<OldKey>> OldOutbox::find(std::string_view key) const {
-  // No caller's key had a space, so the outbox used such keys for its own notes.
-  if (key.find(' ') != std::string_view::npos) return std::nullopt;
+  if (is_note(key)) return std::nullopt;
   const auto first = transfers_under(key);
   KEELHOLD_TRY(first);
   if (first->empty()) return std::nullopt;
   OldKey found{.admission = admission_, .held_below = held_below_};
   for (const OldTransfer& transfer : *first) {
-    for (std::vector<OldTransfer>& releases = found.transfers.emplace_back(1, transfer);;) {
-      const auto release = transfers_under(fmt::format("release of {}", releases.back().id));
-      KEELHOLD_TRY(release);
-      if (release->empty()) break;
-      if (release->front().id <= releases.back().id) return damaged("a release goes back to an earlier id");
-      releases.push_back(release->front());
-    }
+    auto releases = releases_from(transfer);
+    KEELHOLD_TRY(releases);
+    found.transfers.push_back(std::move(*releases));
   }
   return found;
+}
+
+std::optional<OldRecord> OldOutbox::trace(TransferId id) const {
+  const auto known = unfinished_by_id_.find(id);
+  return known != unfinished_by_id_.end() ? std::optional(unfinished_[known->second]) : std::nullopt;
+}
+
+Expected<> OldOutbox::add_unfinished(const OldTransfer& transfer) {
+  if (unfinished_by_id_.contains(transfer.id)) return {};
+  auto releases = releases_around(transfer);
+  KEELHOLD_TRY(releases);
+  for (const OldTransfer& release : *releases) unfinished_by_id_[release.id] = unfinished_.size();
+  unfinished_.push_back({std::move(*releases)});
+  return {};
+}
+
+// Keys are not indexed by id, so this reads them all, unless none can be unfinished.
+Expected<> OldOutbox::load_unfinished(TransferId last_payment) {
+  KEELHOLD_TRY(select("SELECT record FROM transfers", 0, [&](ByteView value, u64 /*checksum*/) -> Expected<> {
+    const auto transfer = decode<OldTransfer>(value);
+    return transfer ? add_unfinished(*transfer) : damaged("a transfer's row is malformed");
+  }));
+  std::set<TransferId> once_held;
+  KEELHOLD_TRY(select("SELECT record FROM pinned", 0, [&](ByteView value, u64 /*checksum*/) {
+    return decode<TransferId>(value).map([&](TransferId id) { once_held.insert(id); });
+  }));
+  if (unfinished_.empty() && once_held.empty() && next_id_ <= last_payment + 1) return {};
+  return select("SELECT record FROM keys", 0, [&](ByteView value, u64 /*checksum*/) -> Expected<> {
+    const auto record = decode<KeyRecord>(value);
+    if (!record) return damaged("a key's row is malformed");
+    for (std::size_t index = 0; index < record->transfers.size(); ++index) {
+      const OldTransfer& transfer = record->transfers[index];
+      if (transfer.id > last_payment || once_held.contains(transfer.id))
+        KEELHOLD_TRY(add_unfinished(transfer));
+      const auto known = unfinished_by_id_.find(transfer.id);
+      if (known == unfinished_by_id_.end() || is_note(record->key)) continue;
+      unfinished_[known->second].key = record->key;
+      unfinished_[known->second].index = index;
+    }
+    return {};
+  });
+}
+
+Expected<std::vector<OldTransfer>> OldOutbox::releases_from(const OldTransfer& first) const {
+  for (std::vector releases{first};;) {
+    const auto release = transfers_under(fmt::format("release of {}", releases.back().id));
+    KEELHOLD_TRY(release);
+    if (release->empty()) return releases;
+    if (release->front().id <= releases.back().id) return damaged("a release goes back to an earlier id");
+    releases.push_back(release->front());
+  }
+}
+
+Expected<std::vector<OldTransfer>> OldOutbox::releases_around(OldTransfer any) const {
+  while (true) {
+    const auto replaced = transfers_under(fmt::format("replaced by {}", any.id));
+    KEELHOLD_TRY(replaced);
+    if (replaced->empty()) return releases_from(any);
+    if (replaced->front().id >= any.id) return damaged("a release goes back to an earlier id");
+    any = replaced->front();
+  }
 }
 
 Expected<std::vector<OldTransfer>> OldOutbox::transfers_under(std::string_view key) const {

@@ -16,14 +16,35 @@ inline constexpr ProblemType unauthorized{401, "unauthorized", "The token is mis
 inline constexpr ProblemType forbidden{403, "forbidden", "This gateway may not read that"};
 inline constexpr ProblemType not_found{404, "not-found", "There is no such thing"};
 inline constexpr ProblemType wrong_method{405, "wrong-method", "This path takes another method"};
+inline constexpr ProblemType already_decided{409, "already-decided", "The key has a verdict already"};
+inline constexpr ProblemType cursor_lost{409, "cursor-lost", "The feed does not have that place"};
 inline constexpr ProblemType wrong_media_type{415, "wrong-media-type", "The body must be application/json"};
 inline constexpr ProblemType wrong_host{421, "wrong-host", "This gateway serves only its own machine"};
-inline constexpr ProblemType wrong_gateway{421, "wrong-gateway", "The request is for another gateway"};
+inline constexpr ProblemType wrong_gateway{421, "wrong-gateway", "This gateway may not use that book"};
 inline constexpr ProblemType bad_field{422, "bad-field", "A field is missing, unknown or wrong"};
 inline constexpr ProblemType key_reused{422, "idempotency-key-reused",
                                         "The Idempotency-Key stands for other transfers"};
 inline constexpr ProblemType unavailable{503, "unavailable", "Ask again later"};
+inline constexpr ProblemType key_dated_ahead{503, "idempotency-key-dated-ahead",
+                                             "The Idempotency-Key is dated in the future"};
 inline constexpr ProblemType outbox_unsafe{503, "outbox-unsafe",
-                                           "This gateway takes no payment until its owner acts"};
+                                           "This gateway takes no payment in that book until its owner acts"};
 
 }  // namespace keelhold::problems
+
+namespace keelhold {
+
+// For quoting a part of a request in a problem's detail.
+inline std::string_view shortened(std::string_view text) {
+  return text.substr(0, 200);
+}
+
+// With the headers that its type calls for.
+inline HttpResponse refusal(const Problem& problem) {
+  if (problem.type.status == problems::unauthorized.status)
+    return problem.response({{"WWW-Authenticate", "Bearer"}});
+  if (problem.type.status == problems::unavailable.status) return problem.response({{"Retry-After", "1"}});
+  return problem.response();
+}
+
+}  // namespace keelhold

@@ -1,28 +1,18 @@
 #pragma once
 
-// Reads what a client sent. It is strict: a misspelt or ambiguous field must not become a payment.
+// Reads a request's query and headers.
 
-#include "client/core/replies.hpp"
 #include "gateway/problems.hpp"
+#include "protocol/feed.hpp"
 
 namespace keelhold {
-
-// Fits one signed request, so it executes in order.
-inline constexpr std::size_t most_transfers_in_batch = 1000;
-inline constexpr std::size_t most_statement_lines = 1000;
-inline constexpr std::size_t most_key_bytes = 255;
 
 // Refuses what would otherwise be ignored: a query parameter that is not one of these, or is empty or
 // repeated; a header that would change the request's meaning; and a body where none is read.
 OrProblem<> check_understood(const HttpRequest& request, std::span<const std::string_view> parameters);
 
-struct KeyedPayments {
-  std::string key;
-  std::vector<Payment> payments;
-};
-
-OrProblem<KeyedPayments> read_transfer(const HttpRequest& request);
-OrProblem<KeyedPayments> read_batch(const HttpRequest& request);
+// The book in the Keelhold-Gateway header, if there is one.
+OrProblem<std::optional<BookId>> read_book(const HttpRequest& request);
 
 struct StatementPage {
   std::size_t limit = 50;
@@ -31,6 +21,15 @@ struct StatementPage {
 
 OrProblem<StatementPage> read_statement_page(const HttpRequest& request);
 
-std::vector<std::string> split(std::string_view text, char separator);
+struct EventsQuery {
+  FeedCursor after;
+  std::size_t limit = 100;
+  Duration wait{};
+};
+
+OrProblem<EventsQuery> read_events_query(const HttpRequest& request);
+
+// Decimal digits, with no leading zero.
+std::optional<u64> parse_canonical_number(std::string_view text);
 
 }  // namespace keelhold

@@ -1,1 +1,1 @@
-keelhold_layer(history USES keelhold_ledger ${zstd_archive})
+keelhold_layer(history USES keelhold_storage)

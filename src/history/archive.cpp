@@ -21,8 +21,10 @@ constexpr std::size_t max_unwritten = 4;
 constexpr std::size_t gaps_per_scan = 64;
 constexpr Duration scan_gap = 20ms;
 constexpr u64 fetch_bytes_per_second = 100 * mib;
-constexpr SegmentServer::Rates serving_rates{
-    .bytes_per_second = 100 * mib, .bytes_per_second_for_own_seat = 100 * mib, .look_ups_per_second = 2'000};
+constexpr SegmentServer::Rates serving_rates{.bytes_per_second = 100 * mib,
+                                             .bytes_per_second_for_own_seat = 100 * mib,
+                                             .look_ups_per_second = 2'000,
+                                             .times_dearer_for_replicas = 10};
 // A busy replica comes round to its queries seldom, so their steps go by the time that has passed. One takes
 // about a tenth of this.
 constexpr Duration time_per_step = 40us;
@@ -47,9 +49,9 @@ Archive::Archive(const Cluster& cluster, const Identity& identity, Runtime& runt
       fetcher_(cluster, seat_, runtime, peers, neighbours_, disk_.local()),
       server_(cluster, seat_, runtime, peers, neighbours_, disk_.local(), serving_rates),
       announcer_(peers, neighbours_),
-      tops_(cluster, runtime, peers, neighbours_, tree_, std::move(newest_attested)),
+      tops_(cluster, runtime, peers, neighbours_, tree_, newest_attested),
       searches_(cluster, seat_, runtime, peers, neighbours_, tree_, disk_.local()),
-      queries_(cluster, runtime, callers, tree_, searches_),
+      queries_(cluster, runtime, callers, tree_, searches_, std::move(newest_attested)),
       fetch_pace_(fetch_bytes_per_second) {}
 
 void Archive::on_state(const Ledger& ledger) {
@@ -57,7 +59,7 @@ void Archive::on_state(const Ledger& ledger) {
   tree_ = JournalTree(tree_.shape());
   tree_.advance_to(journal_->pages());
   disk_.recheck_all();
-  queries_.on_state(*journal_);
+  queries_.on_state(ledger);
   fetch_from_ = std::min(fetch_from_, runtime_.now() + hearing_time);
 }
 
@@ -66,6 +68,7 @@ void Archive::on_sealed(SealedSegment segment) {
   segment_bytes_ = segment.entries->size();
   tops_.on_sealed(segment);
   for (ClosedPage& page : std::exchange(segment.closed, {})) disk_.keep(std::move(page));
+  queries_.on_sealed(segment);
   disk_.keep(std::move(segment));
 }
 
@@ -96,6 +99,7 @@ void Archive::on_message(PeerId peer, const HistoryMessage& message) {
                    searches_.on_reply(peer, reply);
                  },
                  [&](const LookedUp& reply) { searches_.on_reply(peer, reply); },
+                 [](const AboutCheckpoint& /*for the CheckpointSource*/) {},
                  [](const JournalTop& /*for vaults*/) {},
              },
              message);

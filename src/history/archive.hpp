@@ -37,7 +37,7 @@ class Archive {
   void on_peer_down(PeerId peer);
   void on_message(PeerId peer, const HistoryMessage& message);
 
-  // ForwardedQueries has checked that the caller may see this. Each gets one Entries or JournalRun in reply;
+  // ForwardedQueries has checked that the caller may see this. Each gets one reply, but
   // a copy of one that is still open gets none. The work is charged to `payer`, the institution that asks.
   void on_query(CallerId caller, const JournalQueries::Question& query, InstitutionId payer = 0) {
     queries_.add(caller, payer, query);

@@ -20,6 +20,7 @@ bool Checker::is_attested(const AttestedHeader& attested, Time now) {
 std::optional<ObjectContents> Checker::proved_contents(const Offer& offer) const {
   const TreeShape& shape = history_.shape();
   const auto [level, number] = offer.node;
+  if (offer.kind > ObjectKind::index) return std::nullopt;
   if (!shape.is_valid(offer.node) || (level == 0) != (offer.kind == ObjectKind::segment)) return std::nullopt;
   if (level > 0 && offer.children.size() != shape.fan_out()) return std::nullopt;
   auto contents =
@@ -45,10 +46,16 @@ OfferResult Checker::admit(const Offer& offer, Time now) {
   if (!contents) return {Status::refused, "it is not in the attested journal"};
   const ObjectId id{offer.kind, offer.node, contents->id.root};
 
-  const auto copies = reader_.copies(id);
+  auto copies = reader_.copies(id);
   if (!copies) return {Status::unreadable, copies.error().message};
   const StoredCopy* current = current_copy(*copies);
   if (current != nullptr && history_.check(id)) return {};
+  // The copy may have failed its check by being removed meanwhile. A repair would then lie behind a gap.
+  if (current != nullptr) {
+    copies = reader_.copies(id);
+    if (!copies) return {Status::unreadable, copies.error().message};
+    current = current_copy(*copies);
+  }
   // Otherwise a disk that spoils all that it is given would be filled.
   if (current != nullptr && has_repaired(id))
     return {Status::refused, "it was repaired once under this lease"};
@@ -61,8 +68,7 @@ OfferResult Checker::admit(const Offer& offer, Time now) {
   }
   const WriteResult written = writer_.create({id, current != nullptr ? current->name.copy + 1 : 0},
                                              encode_object(history_.shape(), *contents));
-  if (!written.is_stored())
-    return {written.status == WriteResult::Status::full ? Status::full : Status::unwritable, written.cause};
+  if (!written.is_stored()) return result_of(written);
   const std::scoped_lock lock(mutex_);
   if (current != nullptr) repaired_.insert(id);
   return {};

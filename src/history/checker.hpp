@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "history/checkpoint_checker.hpp"
 #include "history/stored_history.hpp"
 #include "protocol/verifier.hpp"
 
@@ -16,23 +17,6 @@ struct Offer {
   MerklePath path;               // from the node to the header's root
   AttestedHeader attested;
 };
-
-struct OfferResult {
-  enum class Status : u8 {
-    stored,      // now, or earlier
-    unattested,  // the header's leases may have ended meanwhile
-    refused,
-    unreadable,  // the store could not be read
-    full,
-    unwritable,
-  };
-
-  Status status = Status::stored;
-  std::string cause;
-};
-constexpr OfferResult::Status highest(OfferResult::Status /*status*/) {
-  return OfferResult::Status::unwritable;
-}
 
 // The only way into a store. It takes a segment or a page only with a path to a header that f + 1 seats
 // attest under live leases, and derives all else itself. So a hostile vault or warden can add nothing, not
@@ -66,6 +50,7 @@ class Intake {
 
   // To the checker.
   virtual OfferResult offer(const Offer& offer) = 0;
+  virtual OfferResult offer_checkpoint(const CheckpointOffer& offer) = 0;
   // To the writer itself, so that no entry's survival rests on the checker.
   virtual WriteResult sync(const ObjectName& name) = 0;
 };

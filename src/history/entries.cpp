@@ -74,6 +74,14 @@ bool takes_number(ByteView entry, Stream stream, u64 number) {
   return takes;
 }
 
+u64 number_after(ByteView entry, Stream stream) {
+  u64 after = 0;
+  for_each_run(entry, [&](const IndexRow& run) {
+    if (run.stream == stream) after = run.first + run.count;
+  });
+  return after;
+}
+
 Position previous_of(ByteView entry, AccountId account) {
   if (const auto frame = frame_of(entry)) {
     const EntryHead& head = frame->head;

@@ -27,6 +27,8 @@ std::optional<Digest> root_of_chunk(TreeShape shape, ByteView chunk);
 // The rest take an entry that does not decode as one that says nothing.
 void append_rows(ByteView entry, u16 child, std::vector<IndexRow>& rows);
 bool takes_number(ByteView entry, Stream stream, u64 number);
+// For an entry that takes numbers of the stream: the first after those.
+u64 number_after(ByteView entry, Stream stream);
 // The next older entry of the account's statement, or no_position.
 Position previous_of(ByteView entry, AccountId account);
 

@@ -6,18 +6,33 @@
 namespace keelhold {
 namespace {
 
+u64 chunks_per_run(TreeShape shape) {
+  return std::min(shape.segment_entries(), limits::entries_per_slice) >> shape.fan_bits();
+}
+
+// Each says whether the entry is the next that is sought, and moves past it.
+
+bool advance(ChainFrom& chain, const FoundEntry& found) {
+  return std::exchange(chain.start, previous_of(found.entry, chain.account)) == found.position;
+}
+
+bool advance(NumberIn& wanted, const FoundEntry& found) {
+  return takes_number(found.entry, wanted.stream,
+                      std::exchange(wanted.number, number_after(found.entry, wanted.stream)));
+}
+
+bool advance(EntriesAt& run, const FoundEntry& found) {
+  return run.start++ == found.position;
+}
+
 // Whether the entries are what was sought, and have the form of entries with paths.
-bool answers(TreeShape shape, const Sought& sought, const std::vector<FoundEntry>& entries) {
-  const auto* chain = std::get_if<ChainFrom>(&sought);
-  const auto* wanted = std::get_if<NumberIn>(&sought);
-  if (entries.size() > (chain != nullptr ? std::min<u64>(chain->count, limits::entries_per_query) : 1))
-    return false;
-  Position next = chain != nullptr ? chain->start : 0;
+bool answers(TreeShape shape, Sought sought, const std::vector<FoundEntry>& entries) {
+  const u32 count = std::visit([](const auto& kind) { return kind.count; }, sought);
+  if (entries.size() > std::min<u64>(count, limits::entries_per_query)) return false;
   return std::ranges::all_of(entries, [&](const FoundEntry& found) {
     if (entry_length(found.entry) != found.entry.size()) return false;
     if (found.path.size() < shape.segment_bits() || found.path.size() >= 63) return false;
-    if (wanted != nullptr) return takes_number(found.entry, wanted->stream, wanted->number);
-    return std::exchange(next, previous_of(found.entry, chain->account)) == found.position;
+    return std::visit([&](auto& kind) { return advance(kind, found); }, sought);
   });
 }
 
@@ -34,7 +49,7 @@ std::vector<Digest> climb(const FoundEntry& found) {
 // `chunks` begin with that of `first`, whose path is true. Those after it make up its siblings to the right,
 // so this returns the entries from `first` on, up to the last whole sibling. Nothing if one is false.
 std::optional<Bytes> proved_run(TreeShape shape, const FoundEntry& first, std::span<const Bytes> chunks) {
-  const u64 to_end = chunks_per_slice(shape) - (first.position >> shape.fan_bits()) % chunks_per_slice(shape);
+  const u64 to_end = chunks_per_run(shape) - (first.position >> shape.fan_bits()) % chunks_per_run(shape);
   // Another source may have the whole slice. A caller would take less for a lie.
   if (std::ranges::any_of(chunks, &Bytes::empty) || chunks.size() < to_end) return Bytes();
   std::size_t proved = 0;
@@ -139,6 +154,8 @@ void HistorySearches::on_due(Id id) {
 std::optional<SegmentNumber> HistorySearches::segment_of(const Target& target) const {
   if (const auto* run = std::get_if<RunFrom>(&target))
     return run->first.position / cluster_.segment_entries();
+  if (const auto* run = std::get_if<EntriesAt>(&std::get<Sought>(target)))
+    return run->start / cluster_.segment_entries();
   const auto* chain = std::get_if<ChainFrom>(&std::get<Sought>(target));
   return chain ? std::optional(chain->start / cluster_.segment_entries()) : std::nullopt;
 }
@@ -147,8 +164,7 @@ FetchChunks HistorySearches::request_for(Id id, const RunFrom& run) const {
   const TreeShape& shape = tree_.shape();
   const u64 chunk = (run.first.position >> shape.fan_bits()) % shape.chunks();
   return {id, run.first.position >> shape.segment_bits(), climb(run.first)[shape.segment_bits()],
-          static_cast<u32>(chunk),
-          static_cast<u32>(chunks_per_slice(shape) - chunk % chunks_per_slice(shape))};
+          static_cast<u32>(chunk), static_cast<u32>(chunks_per_run(shape) - chunk % chunks_per_run(shape))};
 }
 
 void HistorySearches::search_here(Id id, Search& search) {
@@ -277,7 +293,7 @@ void HistorySearches::judge(Id id, std::optional<PeerId> peer, std::vector<Found
 
 void HistorySearches::judge(Id id, std::optional<PeerId> peer, const Chunks& reply) {
   if (!searches_.contains(id)) return;
-  if (reply.chunks.empty() || reply.chunks.size() > chunks_per_slice(tree_.shape()))
+  if (reply.chunks.empty() || reply.chunks.size() > chunks_per_run(tree_.shape()))
     return conclude(id, peer, {}, !reply.chunks.empty());
   runtime_.run(
       Queue::bulk_read,

@@ -22,7 +22,7 @@ class HistorySearches {
   // Empty if nobody had it.
   struct Found {
     std::vector<FoundEntry> entries;  // each path has all whole siblings that were sealed
-    Bytes run;                        // it stops short only at limits::chunks_reply_bytes
+    Bytes run;                        // to the end of its slice
   };
 
   HistorySearches(const Cluster& cluster, Seat own_seat, Runtime& runtime, PeerLinks& peers,

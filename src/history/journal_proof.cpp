@@ -36,4 +36,24 @@ MerklePath JournalProver::prove(Position position, MerklePath path) const {
   return path;
 }
 
+// A subtree of the proof is the sibling of an ancestor of the nearest entry to its left or its right. Above
+// that entry's peak, it is a peak or several.
+JointProof JournalProver::prove(std::span<const Position> positions,
+                                std::span<const MerklePath> paths) const {
+  std::size_t next = 0;
+  return joint_proof(positions, size_, [&](u64 begin, u64 end) {
+    const auto height = static_cast<unsigned>(std::bit_width(end - begin) - 1);
+    if (std::bit_width(begin ^ size_) - 1U == height) {
+      std::optional<Digest> root;
+      for (const auto& [own, peak] : peaks_) {
+        if (((end - begin) >> own & 1U) != 0) root = root ? merkle_parent(peak, *root) : peak;
+      }
+      return root.value();
+    }
+    while (next < positions.size() && positions[next] < begin) ++next;
+    const bool is_right = (begin >> height & 1U) != 0;
+    return paths[is_right ? next - 1 : next].at(height);
+  });
+}
+
 }  // namespace keelhold

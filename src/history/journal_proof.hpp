@@ -2,6 +2,7 @@
 
 #include "history/journal_tree.hpp"
 #include "ledger/journal.hpp"
+#include "protocol/joint_proof.hpp"
 
 namespace keelhold {
 
@@ -20,6 +21,8 @@ class JournalProver {
 
   // Once the peaks are found. `path` has the whole siblings of an entry that is below the size.
   MerklePath prove(Position position, MerklePath path) const;
+  // The same for several entries at once, by rising position.
+  JointProof prove(std::span<const Position> positions, std::span<const MerklePath> paths) const;
 
  private:
   u64 size_;

@@ -2,9 +2,12 @@
 
 #include <deque>
 
+#include "history/feed_waiters.hpp"
 #include "history/history_searches.hpp"
 #include "history/journal_proof.hpp"
-#include "history/tail_index.hpp"
+#include "history/page_draft.hpp"
+#include "history/recent_entries.hpp"
+#include "history/top_server.hpp"
 
 namespace keelhold {
 
@@ -13,12 +16,14 @@ namespace keelhold {
 // again while it is open is the same question.
 class JournalQueries {
  public:
-  using Question = std::variant<WalkAccount, FindVerdict, ReadJournal>;
+  using Question = HistoryQuery;
 
   JournalQueries(const Cluster& cluster, Runtime& runtime, CallerLinks& callers, const JournalTree& tree,
-                 HistorySearches& searches);
+                 HistorySearches& searches, TopServer::NewestAttested newest_attested);
 
-  void on_state(const Journal& journal) { journal_ = &journal; }
+  void on_state(const Ledger& ledger);
+  void on_sealed(const SealedSegment& segment) { recent_.on_sealed(segment); }
+  // Like work(), it reads the ledger.
   void add(CallerId caller, InstitutionId payer, const Question& question);
 
   void work(std::size_t most_steps);
@@ -53,6 +58,8 @@ class JournalQueries {
     u32 wanted = 0;
     std::deque<FoundEntry> found;  // and not yet proved against that size
     std::optional<FoundEntry> first_of_run;
+    MemberId member = 0;  // whose views of entries the reply has
+    std::optional<PageDraft> page;
     std::vector<ProvenEntry> proved;
     Bytes run;
   };
@@ -67,18 +74,25 @@ class JournalQueries {
 
   bool is_open(CallerId caller, const Question& question) const;
   bool admits(CallerId caller, InstitutionId payer) const;
+  void open(CallerId caller, InstitutionId payer, const Question& question);
+  void release_waiters(Time now, std::size_t max_released);
   void start_waiting(CallerId caller);
   void set_deadline(Id id, Query& query, Time deadline);
   void reply(Id id);
-  void send(CallerId caller, const Question& question, std::vector<ProvenEntry> proved, Bytes run);
+  static FromDoor reply_to(Query query);
 
   Next step(Id id, Query& query);
   Next step(Id id, Query& query, const WalkAccount& walk);
-  Next step(Id id, Query& query, const FindVerdict& find);
+  Next step(Id id, Query& query, const FindVerdict& verdict);
   Next step(Id id, Query& query, const ReadJournal& read);
-  Next find_in_tail(Id id, Query& query, Position position);
+  Next step(Id id, Query& query, const ReadPage& read);
+  Next await_header(Id id, Query& query);
+  // Each looks in memory first.
+  Next find(Id id, Query& query, Position first, const Sought& sought);
+  Next find(Id id, Query& query, const NumberIn& wanted);
+  std::optional<FoundEntry> in_memory(Position position) const;
   Next prove_found(Id id, Query& query);
-  Next take(Query& query, ProvenEntry proven);
+  static Next take(Query& query, FoundEntry found);
   // Replies if nothing is found. Otherwise calls `use` and goes on.
   Next search(Id id, const HistorySearches::Target& target,
               std::function<void(Query&, HistorySearches::Found)> use);
@@ -89,8 +103,14 @@ class JournalQueries {
   CallerLinks& links_;
   const JournalTree& tree_;
   HistorySearches& searches_;
+  const Ledger* ledger_ = nullptr;
   const Journal* journal_ = nullptr;
-  TailIndex tail_index_;
+  RecentEntries recent_;
+  FeedWaiters waiters_;
+  // Pages share a header, since each new one has signatures for this thread and for gateways to check.
+  TopServer::NewestAttested newest_attested_;
+  std::shared_ptr<const AttestedHeader> attested_;
+  Time attested_at_;
 
   Id last_id_ = 0;
   u64 last_place_ = 0;
@@ -98,7 +118,8 @@ class JournalQueries {
   std::map<CallerId, Caller> callers_;
   std::map<InstitutionId, std::size_t> open_by_payer_;
   std::deque<Id> ready_;
-  std::set<std::pair<u64, Id>> ahead_;  // of execution, by journal size
+  std::set<std::pair<u64, Id>> ahead_;          // of execution, by journal size
+  std::deque<std::pair<Time, Id>> unattested_;  // by when to look for a newer header
   std::set<std::pair<Time, Id>> deadlines_;
 };
 

@@ -5,7 +5,7 @@
 namespace keelhold {
 
 u64 chunks_per_slice(TreeShape shape) {
-  return std::min(shape.segment_entries(), limits::entries_per_slice) >> shape.fan_bits();
+  return std::min(shape.segment_entries(), limits::entries_per_chunks_reply) >> shape.fan_bits();
 }
 
 // Anybody can ask for a root that no object has, so absence is nothing to look into.
@@ -35,7 +35,9 @@ void LocalHistory::read(const FetchChunks& request, std::function<void(Chunks)> 
       [&stored = stored_, segment = TreeNode{{0, request.segment}, request.root}, first, count] {
         StoredHistory::ChunkRun run;
         if (count > 0 && stored.shape().is_valid(segment.id)) run = stored.chunks(segment, first, count);
-        std::size_t sent = 0;
+        // An auditor's slice must come whole, also where chunks are small.
+        std::size_t sent =
+            count * stored.shape().fan_out() <= limits::entries_per_slice ? run.chunks.size() : 0;
         for (u64 bytes = 0; sent < run.chunks.size() && bytes < limits::chunks_reply_bytes;)
           bytes += run.chunks[sent++].size();
         run.chunks.resize(run.flaw && run.flaw->kind == Flaw::Kind::absent ? 0 : sent);

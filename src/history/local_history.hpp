@@ -35,7 +35,7 @@ class LocalHistory {
   Hooks hooks_;
 };
 
-// How many chunks make a slice, which is the most that one reply has.
+// The most chunks that one reply has.
 u64 chunks_per_slice(TreeShape shape);
 
 }  // namespace keelhold

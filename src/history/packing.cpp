@@ -1,11 +1,9 @@
 #include "history/packing.hpp"
 
-#include <zstd.h>
-
 #include <algorithm>
 #include <cstring>
 
-#include "base/error.hpp"
+#include "storage/compression.hpp"
 
 // Before compression: the number of records (4 bytes), the low byte of each one's length, the high bytes, and
 // then the columns. A record that is too short for a column is skipped there.
@@ -13,27 +11,8 @@
 namespace keelhold {
 namespace {
 
-// Level 19 saves another few percent, and takes a hundred times as long.
-constexpr int zstd_level = 1;
 constexpr std::size_t count_bytes = sizeof(u32);
 constexpr std::size_t length_bytes = 2;
-
-// Making a context takes longer than a chunk does.
-ZSTD_CCtx* compressor() {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context = [] {
-    ZSTD_CCtx* made = ZSTD_createCCtx();
-    ZSTD_CCtx_setParameter(made, ZSTD_c_compressionLevel, zstd_level);
-    ZSTD_CCtx_setParameter(made, ZSTD_c_checksumFlag, 1);
-    return std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>(made, ZSTD_freeCCtx);
-  }();
-  return context.get();
-}
-
-ZSTD_DCtx* decompressor() {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
-  return context.get();
-}
 
 // Calls `visit` with every byte of the records, column by column. The work follows the number of bytes.
 template <class Byte, class Visit>
@@ -59,22 +38,14 @@ void pack_records(std::span<const ByteView> records, Bytes& out) {
   for (const ByteView record : records) *next++ = static_cast<u8>(record.size());
   for (const ByteView record : records) *next++ = static_cast<u8>(record.size() >> 8);
   for_each_in_columns<const u8>({records.begin(), records.end()}, [&](u8 byte) { *next++ = byte; });
-
-  const std::size_t start = out.size();
-  out.resize(start + ZSTD_compressBound(size));
-  const std::size_t packed =
-      ZSTD_compress2(compressor(), &out[start], out.size() - start, plain.data(), size);
-  KEELHOLD_ASSERT(ZSTD_isError(packed) == 0);
-  out.resize(start + packed);
+  compress(plain, out, FrameChecksum::add);
 }
 
 std::optional<Bytes> unpack_records(ByteView packed, std::size_t max_bytes) {
-  // Both of zstd's error values are larger than any limit.
-  const u64 size = ZSTD_getFrameContentSize(packed.data(), packed.size());
-  if (size < count_bytes || size > count_bytes + (1 + length_bytes) * max_bytes) return std::nullopt;
-  Bytes plain(size);
-  if (ZSTD_decompressDCtx(decompressor(), plain.data(), size, packed.data(), packed.size()) != size)
-    return std::nullopt;
+  const auto unpacked = decompress(packed, count_bytes + (1 + length_bytes) * max_bytes);
+  if (!unpacked || unpacked->size() < count_bytes) return std::nullopt;
+  const Bytes& plain = *unpacked;
+  const u64 size = plain.size();
   u32 count = 0;
   std::memcpy(&count, plain.data(), count_bytes);
   const u64 columns_at = count_bytes + u64{count} * length_bytes;

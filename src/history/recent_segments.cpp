@@ -10,6 +10,8 @@ constexpr std::size_t max_checks = 2;
 constexpr u64 check_bytes_per_second = 200 * mib;
 constexpr u64 scrub_bytes_per_second = 1 * mib;
 constexpr Duration shortest_scrub_pass = 5s;
+// The newest segment is not scrubbed while it waits for the vaults, which take it in turn.
+constexpr Duration time_to_become_safe = 3s;
 constexpr Duration reread_interval = 1s;
 constexpr Duration search_interval = 50ms;
 
@@ -23,7 +25,7 @@ RecentSegments::RecentSegments(Runtime& runtime, Files& files, JournalTree& tree
     : runtime_(runtime),
       tree_(tree),
       files_(tree.shape(), files),
-      stored_(tree.shape(), files_),
+      stored_(tree.shape(), files_, StoredHistory::ChunkCheck::checksum),
       local_(runtime, Queue::bulk_read, stored_, tree,
              {[this] { return files_.cover(); }, [this](const Flaw& flaw) { on_flaw(flaw); }}),
       check_pace_(check_bytes_per_second),
@@ -54,6 +56,7 @@ void RecentSegments::recheck_all() {
 void RecentSegments::keep(SealedSegment segment) {
   const ObjectId id = file_of({{0, segment.number}, segment.root});
   present_.insert(segment.number);
+  last_kept_ = runtime_.now();
   files_.stage(std::move(segment));
   write(id);
 }
@@ -179,7 +182,9 @@ Time RecentSegments::poll(SegmentNumber scrub_from) {
 }
 
 void RecentSegments::scrub(SegmentNumber from) {
-  const auto number = levels_[0].held.next_present(std::max(scrub_next_, from));
+  auto number = levels_[0].held.next_present(std::max(scrub_next_, from));
+  if (number && *number + 1 == tree_.sealed() && runtime_.now() < last_kept_ + time_to_become_safe)
+    number.reset();
   scrub_next_ = number ? *number + 1 : 0;
   if (!number) next_scrub_pass_ = runtime_.now() + shortest_scrub_pass;
   const auto root = number ? tree_.root_of({0, *number}) : std::nullopt;

@@ -75,6 +75,7 @@ class RecentSegments {
   Pace scrub_pace_;
   SegmentNumber scrub_next_ = 0;
   Time next_scrub_pass_;
+  Time last_kept_;
 };
 
 }  // namespace keelhold

@@ -1,5 +1,7 @@
 #include "history/rows.hpp"
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "base/codec.hpp"
 #include "history/packing.hpp"
 
@@ -31,16 +33,26 @@ void append_joined(std::vector<IndexRow>& rows, const IndexRow& row) {
 
 }  // namespace
 
+// A stream's rows nearly always come in order, so grouping them does the work of a sort.
 void join_rows(std::vector<IndexRow>& rows) {
   const auto key = [](const IndexRow& row) {
-    return std::tuple((u64{static_cast<u8>(row.stream.kind)} << 32) | row.stream.owner, row.first, row.count,
-                      row.child);
+    return (u64{static_cast<u8>(row.stream.kind)} << 32) | row.stream.owner;
   };
-  std::ranges::sort(rows, {}, key);
-  std::vector<IndexRow> joined;
-  joined.reserve(rows.size());
-  for (const IndexRow& row : rows) append_joined(joined, row);
-  rows = std::move(joined);
+  boost::unordered_flat_map<u64, std::size_t> places;
+  for (const IndexRow& row : rows) ++places[key(row)];
+  std::vector<std::pair<u64, std::size_t>> counts(places.begin(), places.end());
+  std::ranges::sort(counts);
+  std::size_t next = 0;
+  for (const auto& [stream, count] : counts) places[stream] = std::exchange(next, next + count);
+  std::vector<IndexRow> grouped(rows.size());
+  for (const IndexRow& row : rows) grouped[places[key(row)]++] = row;
+
+  rows.clear();
+  for (const auto& [stream, count] : counts) {
+    const auto group = std::span(grouped).subspan(places[stream] - count, count);
+    if (!std::ranges::is_sorted(group)) std::ranges::sort(group);
+    for (const IndexRow& row : group) append_joined(rows, row);
+  }
 }
 
 std::vector<IndexRow> summarize(std::span<const IndexRow> rows) {

@@ -146,6 +146,14 @@ void SegmentFetcher::receive(Source source, const Chunks& reply) {
 
 // A turn ends only after its checks, so the download is still there.
 void SegmentFetcher::check_chunks(Download& download, const Chunks& reply) {
+  const Neighbour& source = download.turn->neighbour;
+  if (trusts_own_replica_ && !download.asks_everybody && source.seat == own_seat_ &&
+      source.role == Role::replica && std::ranges::all_of(reply.chunks, [&](const Bytes& chunk) {
+        return chunk.size() <= shape_.fan_out() * max_entry_bytes;
+      })) {
+    std::ranges::copy(reply.chunks, download.chunks.begin() + reply.first);
+    return;
+  }
   ++download.turn->checking;
   const auto expected = std::span(download.roots).subspan(reply.first, reply.chunks.size());
   runtime_.run(

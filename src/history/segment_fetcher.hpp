@@ -35,6 +35,9 @@ class SegmentFetcher {
   void on_reply(PeerId peer, const Roots& reply) { receive(peer, reply); }
   void on_reply(PeerId peer, const Chunks& reply) { receive(peer, reply); }
   Time poll();
+  // For a vault, whose checker hashes everything anyway: chunks from this seat's replica are not hashed here.
+  void trust_own_replica(bool trusts) { trusts_own_replica_ = trusts; }
+  bool trusts_own_replica() const { return trusts_own_replica_; }
 
  private:
   using Source = std::optional<PeerId>;  // nothing for this process's own copy
@@ -84,6 +87,7 @@ class SegmentFetcher {
 
   TreeShape shape_;
   Seat own_seat_;
+  bool trusts_own_replica_ = false;
   Runtime& runtime_;
   PeerLinks& peers_;
   const Neighbours& neighbours_;

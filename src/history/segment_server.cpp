@@ -6,9 +6,6 @@
 namespace keelhold {
 namespace {
 
-// A replica needs little history from other seats, and gets it on the thread that carries its votes. This
-// is multiplied by f, so that f faulty replicas together get no more than one does among four.
-constexpr u64 times_dearer_for_replicas = 5;
 // For finding the object, or finding that there is none.
 constexpr u64 bytes_charged_per_request = 4 * kib;
 
@@ -27,7 +24,7 @@ SegmentServer::SegmentServer(const Cluster& cluster, Seat seat, Runtime& runtime
                              const Neighbours& neighbours, LocalHistory& local, const Rates& rates)
     : shape_(cluster),
       seat_(seat),
-      price_for_replicas_(times_dearer_for_replicas * cluster.f()),
+      price_for_replicas_(rates.times_dearer_for_replicas * cluster.f()),
       runtime_(runtime),
       peers_(peers),
       neighbours_(neighbours),
@@ -109,10 +106,14 @@ void SegmentServer::end_job(Share& share, InstitutionId payer) {
   if (--flow.jobs == 0 && flow.waiting.empty()) share.flows.erase(payer);
 }
 
+u64 SegmentServer::price_for(PeerId peer) const {
+  const Neighbour& asker = *neighbours_.find(peer);
+  return asker.role == Role::replica && asker.seat != seat_ ? price_for_replicas_ : 1;
+}
+
 template <class Fetch>
 void SegmentServer::serve(Share& share, const Waiting& waiting, const Fetch& request) {
-  const Neighbour& asker = *neighbours_.find(waiting.peer);
-  const u64 price = asker.role == Role::replica && asker.seat != seat_ ? price_for_replicas_ : 1;
+  const u64 price = price_for(waiting.peer);
   // In advance, or several jobs would start on the same allowance.
   const u64 paid = likely_bytes(shape_, request);
   share.pace.spend(runtime_.now(), price * (bytes_charged_per_request + paid));
@@ -128,13 +129,13 @@ void SegmentServer::serve(Share& share, const Waiting& waiting, const LookUp& re
     refuse(waiting);
     return end_job(share, request.payer);
   }
-  local_.look_up(request.sought,
-                 [this, &share, peer = waiting.peer, request](StoredHistory::Findings findings) {
-                   share.flows.at(request.payer).spent += 1 + findings.effort;
-                   share.pace.spend(runtime_.now(), 1 + findings.effort);
-                   peers_.send_to(peer, HistoryMessage{LookedUp{request.query, std::move(findings.entries)}});
-                   end_job(share, request.payer);
-                 });
+  local_.look_up(request.sought, [this, &share, peer = waiting.peer, price = price_for(waiting.peer),
+                                  request](StoredHistory::Findings findings) {
+    share.flows.at(request.payer).spent += 1 + findings.effort;
+    share.pace.spend(runtime_.now(), 1 + price * findings.effort);
+    peers_.send_to(peer, HistoryMessage{LookedUp{request.query, std::move(findings.entries)}});
+    end_job(share, request.payer);
+  });
 }
 
 }  // namespace keelhold

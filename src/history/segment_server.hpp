@@ -17,6 +17,9 @@ class SegmentServer {
     u64 bytes_per_second = 0;
     u64 bytes_per_second_for_own_seat = 0;
     u64 look_ups_per_second = 0;  // in StoredHistory::Findings::effort
+    // A replica needs little history from other seats, since it asks its own seat's vault first. This is
+    // multiplied by f, so that f faulty replicas together get no more than one does among four.
+    u64 times_dearer_for_replicas = 1;
   };
 
   SegmentServer(const Cluster& cluster, Seat seat, Runtime& runtime, PeerLinks& peers,
@@ -57,6 +60,7 @@ class SegmentServer {
   void enqueue(std::vector<Share>& shares, InstitutionId payer, Waiting waiting);
   void shed(Share& share);
   void refuse(const Waiting& waiting);
+  u64 price_for(PeerId peer) const;
   void end_job(Share& share, InstitutionId payer);
   Time serve_all(std::vector<Share>& shares);
   template <class Fetch>

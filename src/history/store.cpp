@@ -7,7 +7,7 @@
 namespace keelhold {
 namespace {
 
-constexpr std::array<std::string_view, 3> kind_names{"segment", "page", "index"};
+constexpr std::array<std::string_view, 5> kind_names{"segment", "page", "index", "checkpoint", "piece"};
 
 // What does not parse gives a name with another key.
 template <class Number>
@@ -23,9 +23,14 @@ std::string_view name_of(ObjectKind kind) {
   return kind_names.at(static_cast<std::size_t>(kind));
 }
 
+std::string folder_key(ObjectKind kind, u8 level, u64 folder) {
+  return fmt::format("{}/{}/{}/{}/", name_of(kind), level, folder / numbers_per_folder,
+                     folder % numbers_per_folder);
+}
+
 std::string key_prefix(const ObjectId& id) {
   const auto [level, number] = id.node;
-  return fmt::format("{}/{}/{}/{}/{}-{}.", name_of(id.kind), level, number >> 16, (number >> 8) & 255, number,
+  return fmt::format("{}{}-{}.", folder_key(id.kind, level, number / numbers_per_folder), number,
                      to_hex(id.root));
 }
 
@@ -44,6 +49,15 @@ std::optional<ObjectName> name_with_key(std::string_view key) {
                   number_from<u32>(parts[6])};
   if (!from_hex(parts[5], name.id.root) || key_of(name) != key) return std::nullopt;
   return name;
+}
+
+Expected<std::vector<ObjectId>> StoreReader::list_folder(ObjectKind kind, u8 level, u64 folder) {
+  std::vector<ObjectId> found;
+  KEELHOLD_TRY(list(kind, level, [&](const ObjectId& id) {
+    if (id.node.number / numbers_per_folder == folder) found.push_back(id);
+    return true;
+  }));
+  return found;
 }
 
 }  // namespace keelhold

@@ -12,12 +12,14 @@
 namespace keelhold {
 
 enum class ObjectKind : u8 {
-  segment,  // entries, and rows that find them
-  page,     // the roots of a page's children, stored as soon as the page closes
-  index,    // the same with rows, stored only once all its children are
+  segment,     // entries, and rows that find them
+  page,        // the roots of a page's children, stored as soon as the page closes
+  index,       // the same with rows, stored only once all its children are
+  checkpoint,  // see stored_checkpoint.hpp
+  piece,
 };
 constexpr ObjectKind highest(ObjectKind /*kind*/) {
-  return ObjectKind::index;
+  return ObjectKind::piece;
 }
 
 std::string_view name_of(ObjectKind kind);
@@ -42,8 +44,13 @@ struct ObjectName {
 // copy. key_prefix() stops before the copy.
 std::string key_of(const ObjectName& name);
 std::string key_prefix(const ObjectId& id);
+// "segment/0/1/17/".
+std::string folder_key(ObjectKind kind, u8 level, u64 folder);
 // Nothing unless key_of() gives exactly this.
 std::optional<ObjectName> name_with_key(std::string_view key);
+
+// The objects of one kind and level lie in folders of so many numbers.
+inline constexpr u64 numbers_per_folder = 256;
 
 struct StoredCopy {
   ObjectName name;
@@ -64,13 +71,17 @@ class StoreReader {
   // By copy, and then the oldest version first. Empty if there is none. It shows every finished write.
   virtual Expected<std::vector<StoredCopy>> copies(const ObjectId& id) = 0;
   // Calls `visit` with every object of that kind and level, in any order, until it returns false. For a
-  // recovery: a vault never lists.
+  // recovery.
   virtual Expected<> list(ObjectKind kind, u8 level, const std::function<bool(const ObjectId&)>& visit) = 0;
+  // Those in one folder. A back end with many objects lists only that folder.
+  virtual Expected<std::vector<ObjectId>> list_folder(ObjectKind kind, u8 level, u64 folder);
 
   // Calls `job` with each number below `count`. A back end whose reads take long overlaps those calls.
   virtual void overlap(std::size_t count, const std::function<void(std::size_t)>& job) {
     for (std::size_t index = 0; index < count; ++index) job(index);
   }
+  // How many of those calls it makes at once.
+  virtual std::size_t overlap_width() const { return 1; }
   // The pointers of a statement are followed one at a time. So many chunks take well under a second.
   virtual std::size_t chunks_per_look_up() const { return 32; }
 };

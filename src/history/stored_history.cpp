@@ -1,7 +1,6 @@
 #include "history/stored_history.hpp"
 
 #include "history/entries.hpp"
-#include "protocol/limits.hpp"
 
 namespace keelhold {
 namespace {
@@ -16,10 +15,6 @@ tl::unexpected<Flaw> flaw_from(const ObjectId& id, const Error& error) {
                              fmt::format("{}: {}", key_prefix(id), error.message)});
 }
 
-tl::unexpected<Flaw> absent(const ObjectId& id) {
-  return tl::unexpected(Flaw{Flaw::Kind::absent, id.node, key_prefix(id) + " is not in the store"});
-}
-
 Expected<const MerkleTree*> tree_of(const ObjectReader& object) {
   if (object.tree() == nullptr) return failure("its header is damaged");
   return object.tree();
@@ -30,6 +25,10 @@ void prepend(MerklePath& path, const MerklePath& lower) {
 }
 
 }  // namespace
+
+tl::unexpected<Flaw> absent(const ObjectId& id) {
+  return tl::unexpected(Flaw{Flaw::Kind::absent, id.node, key_prefix(id) + " is not in the store"});
+}
 
 ObjectId object_with_rows(const TreeNode& node) {
   return {node.id.level == 0 ? ObjectKind::segment : ObjectKind::index, node.id, node.root};
@@ -134,7 +133,8 @@ StoredHistory::ChunkRun StoredHistory::chunks(const TreeNode& segment, u64 first
       Expected<Bytes>& chunk = read[index];
       if (is_proved[index]) continue;
       if (chunk && object.tree() != nullptr) {
-        is_proved[index] = root_of_chunk(shape_, *chunk) == object.tree()->leaf(first + index);
+        is_proved[index] = chunk_check_ == ChunkCheck::checksum ||
+                           root_of_chunk(shape_, *chunk) == object.tree()->leaf(first + index);
         if (!is_proved[index]) chunk = failure("a chunk does not have its root");
       }
       if (chunk) run.chunks[index] = std::move(*chunk);
@@ -167,13 +167,15 @@ FoundEntry StoredHistory::OpenChunk::entry(u64 index) const {
 Stored<StoredHistory::OpenChunk> StoredHistory::open_chunk(TreeNode top, Order order, const Choice& choose) {
   OpenChunk chunk;
   const auto read_chunk = [&](const ObjectReader& object, u64 index) -> Expected<> {
-    auto bytes = std::move(object.chunks(index, 1).front());
+    std::optional<Bytes> cached = recent_chunks_.find(object.tree()->leaf(index));
+    auto bytes = cached ? Expected<Bytes>(std::move(*cached)) : std::move(object.chunks(index, 1).front());
     KEELHOLD_TRY(bytes);
     chunk.bytes = std::move(*bytes);
     chunk.entries = split_entries(chunk.bytes, shape_.fan_out()).value_or(std::vector<ByteView>());
     chunk.tree = {};
     for (const Digest& leaf : leaves_of(chunk.entries)) chunk.tree.append(leaf);
     if (chunk.tree.root() != object.tree()->leaf(index)) return failure("a chunk does not have its root");
+    if (store_.overlap_width() > 1) recent_chunks_.add(object.tree()->leaf(index), chunk.bytes);
     chunk.first = (top.id.number << shape_.segment_bits()) + index * shape_.fan_out();
     return {};
   };
@@ -191,61 +193,6 @@ Stored<StoredHistory::OpenChunk> StoredHistory::open_chunk(TreeNode top, Order o
       return tl::unexpected(step.error());
   }
   return chunk;
-}
-
-StoredHistory::Findings StoredHistory::seek(const Cover& cover, const ChainFrom& chain) {
-  const std::size_t count = std::min<std::size_t>(chain.count, limits::entries_per_query);
-  Findings findings;
-  OpenChunk chunk;
-  for (Position next = chain.start; next != no_position && findings.entries.size() < count;) {
-    if (next - next % shape_.fan_out() != chunk.first) {
-      const SegmentNumber segment = next >> shape_.segment_bits();
-      const auto top = std::ranges::upper_bound(
-          cover, segment, {}, [&](const auto& one) { return shape_.end_segment(one->node.id); });
-      if (top == cover.end() || shape_.first_segment((*top)->node.id) > segment) break;
-      if (findings.effort++ == store_.chunks_per_look_up()) break;
-      auto opened = open_chunk((*top)->node, Order::first_copy_first, [&](const ObjectReader& object) {
-        const unsigned level = object.copy().name.id.node.level;
-        return level == 0 ? (next >> shape_.fan_bits()) % shape_.chunks()
-                          : shape_.index_in_parent(shape_.over(segment, level - 1));
-      });
-      if (!opened) {
-        findings.flaw = opened.error();
-        break;
-      }
-      chunk = std::move(*opened);
-    }
-    findings.entries.push_back(chunk.entry(next - chunk.first));
-    next = previous_of(findings.entries.back().entry, chain.account);
-  }
-  return findings;
-}
-
-StoredHistory::Findings StoredHistory::seek(const Cover& cover, const NumberIn& wanted) {
-  const auto choose = [&](const ObjectReader& object) {
-    return object.child_with(wanted.stream, wanted.number);
-  };
-  const auto is_it = [&](ByteView entry) { return takes_number(entry, wanted.stream, wanted.number); };
-  Findings findings;
-  for (const auto& top : cover) {
-    if (find_row(top->summary.rows, wanted.stream, wanted.number) == nullptr) continue;
-    // False rows show only further down, so the whole search is made again.
-    for (const Order order : {Order::first_copy_first, Order::current_copy_first}) {
-      if (findings.effort++ == store_.chunks_per_look_up()) return findings;
-      const auto chunk = open_chunk(top->node, order, choose);
-      if (!chunk) {
-        findings.flaw = chunk.error();
-        if (chunk.error().kind == Flaw::Kind::unreadable) return findings;
-      } else if (const auto found = std::ranges::find_if(chunk->entries, is_it);
-                 found != chunk->entries.end()) {
-        return {{chunk->entry(static_cast<u64>(found - chunk->entries.begin()))}, findings.effort};
-      } else {
-        findings.flaw = {
-            Flaw::Kind::damaged, {0, chunk->first >> shape_.segment_bits()}, "its rows are wrong"};
-      }
-    }
-  }
-  return findings;
 }
 
 Stored<ObjectContents> StoredHistory::index_contents(NodeId page, std::vector<Digest> children) {

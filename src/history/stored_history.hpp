@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "history/chunk_cache.hpp"
 #include "history/object.hpp"
 #include "ledger/open_pages.hpp"
 #include "protocol/history_messages.hpp"
@@ -21,6 +22,8 @@ struct Flaw {
 template <class T = void>
 using Stored = tl::expected<T, Flaw>;
 
+tl::unexpected<Flaw> absent(const ObjectId& id);
+
 // A node of which a store has all: a segment, or a page with its index.
 struct Subtree {
   TreeNode node;
@@ -38,7 +41,7 @@ ObjectId object_with_rows(const TreeNode& node);
 const StoredCopy* current_copy(std::span<const StoredCopy> copies);
 
 // Reads the journal out of a store, from whichever copies serve. Whatever it returns has been checked against
-// the root that it was given. Every call blocks, and any thread may make it.
+// the root that it was given, but see ChunkCheck. Every call blocks, and any thread may make it.
 class StoredHistory {
  public:
   struct ChunkRun {
@@ -52,7 +55,12 @@ class StoredHistory {
     std::optional<Flaw> flaw;
   };
 
-  StoredHistory(TreeShape shape, StoreReader& store) : shape_(shape), store_(store) {}
+  // How chunks() tells that a chunk is intact. A checksum will do where there is no other copy to choose, and
+  // whoever gets the chunk hashes it anyway.
+  enum class ChunkCheck : u8 { root, checksum };
+
+  StoredHistory(TreeShape shape, StoreReader& store, ChunkCheck chunk_check = ChunkCheck::root)
+      : shape_(shape), store_(store), chunk_check_(chunk_check) {}
 
   const TreeShape& shape() const { return shape_; }
 
@@ -66,7 +74,8 @@ class StoredHistory {
   Stored<TreeNode> descend(TreeNode top, NodeId wanted);
 
   Findings seek(const Cover& cover, const ChainFrom& chain);
-  Findings seek(const Cover& cover, const NumberIn& wanted);
+  Findings seek(const Cover& cover, NumberIn wanted);
+  Findings seek(const Cover& cover, const EntriesAt& run);
 
   // Reads all of the current copy, and derives its rows again: a segment's from its entries, and an index's
   // from its children's summaries. Returns the copy's name.
@@ -99,11 +108,18 @@ class StoredHistory {
                       const std::function<Expected<>(const ObjectReader&)>& use);
   Stored<ObjectReader> open_current(const ObjectId& id);
   Stored<OpenChunk> open_chunk(TreeNode top, Order order, const Choice& choose);
+  // Each gives nothing if the cover lacks the chunk. They add to the effort and the flaw of `findings`.
+  std::optional<OpenChunk> chunk_at(const Cover& cover, Position position, Findings& findings);
+  std::optional<OpenChunk> chunk_with(const Cover& cover, Stream stream, u64 number, Findings& findings);
+  Findings follow(const Cover& cover, Position start, u32 max_count,
+                  const std::function<Position(const FoundEntry&)>& next_after);
 
   TreeShape shape_;
   StoreReader& store_;
+  ChunkCheck chunk_check_;
   std::mutex mutex_;
   std::map<StoredCopy, Reader> headers_;  // a cache, which check() and summary() bypass
+  ChunkCache recent_chunks_;              // for a slow store; a directory has the kernel's
 };
 
 }  // namespace keelhold

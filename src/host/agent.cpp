@@ -25,6 +25,18 @@ void drop_oversized_counts(DoorReport& report) {
   for (StageTotals* totals : {&report.stages, &report.slowest_stages}) {
     if (totals->microseconds.size() > stage_count) *totals = {};
   }
+  if (report.flooders.size() > max_flooders) report.flooders = {};
+}
+
+void drop_oversized_counts(ReplicaReport& report) {
+  // A later release's replica may count more kinds than this agent knows.
+  constexpr std::size_t max_kinds = 64;
+  drop_oversized_counts(report.door);
+  const Observations& seen = report.observations;
+  if (std::max(seen.peers.size(), seen.links.size()) > limits::seats) report.observations = {};
+  for (std::vector<u64>* counts : {&report.leader_changes, &report.ledger.entries}) {
+    if (counts->size() > max_kinds) *counts = {};
+  }
 }
 
 }  // namespace
@@ -121,13 +133,14 @@ void Agent::on_process_message(Bay bay, FromProcess message) {
   std::visit(Overloaded{[&](const Born& born) {
                           if (known.key) return;
                           known.key = born.key;
+                          known.release = born.release;
                           known.pid = machine_.pid(bay);
                           news_ = true;
                         },
                         [&](ReplicaReport& report) {
                           // It can be of any size, and wardens ask replicas for it themselves.
                           report.evidence.clear();
-                          drop_oversized_counts(report.door);
+                          drop_oversized_counts(report);
                           if (!known.replica || known.replica->phase != report.phase) note_change();
                           known.replica = std::move(report);
                         },
@@ -242,9 +255,11 @@ void Agent::carry_out(Bay bay, BayState& state) {
     }
     runtime_.info("started {} in bay {}", start->variant, bay);
     const Time now = runtime_.now();
+    const Time deadline = now + longest_wait_for_lease(*start, machine_.is_empty(bay));
     state.empty = false;
-    state.process = Process{order.serial, {.image = *image}, now, now + longest_wait_for_lease, now};
-  } else if (std::holds_alternative<Wipe>(order.action)) {
+    state.process = Process{order.serial, {.image = *image}, now, deadline, now};
+  } else if (const auto* wipe = std::get_if<Wipe>(&order.action)) {
+    if (wipe->is_disputed && !machine_.is_empty(bay)) state.forked = true;
     wipe_or_set_aside(bay, state);
   } else if (order.serial == 0) {
     look_into(bay);
@@ -256,10 +271,10 @@ void Agent::wipe_or_set_aside(Bay bay, BayState& state) {
   state.wiping = true;
   if (!state.forked) return machine_.wipe(bay);
   if (machine_.has_set_aside()) {
-    runtime_.warn("bay {} has a fork notice, and is wiped, since this host keeps another such disk", bay);
+    runtime_.warn("bay {} may prove a fork, and is wiped, since this host keeps another such disk", bay);
     return machine_.wipe(bay);
   }
-  runtime_.warn("bay {} has a fork notice, so its disk is set aside", bay);
+  runtime_.warn("bay {} may prove a fork, so its disk is set aside", bay);
   machine_.set_aside(bay);
 }
 

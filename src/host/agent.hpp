@@ -50,7 +50,10 @@ class Machine {
 // A host's agent, without any I/O. It remembers no order across a restart, because its processes die with it.
 class Agent {
  public:
-  static constexpr Duration longest_wait_for_lease = 30s;
+  // A replica screens a seat's first disk before it asks, and that may hold a state of gigabytes.
+  static Duration longest_wait_for_lease(const Start& order, bool is_disk_empty) {
+    return order.is_unused && !is_disk_empty ? Duration(10min) : Duration(30s);
+  }
 
   Agent(Bay bays, Runtime& runtime, Machine& machine);
 

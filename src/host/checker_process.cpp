@@ -1,8 +1,8 @@
 #include "host/checker_process.hpp"
 
-#include <thread>
+#include <sys/socket.h>
 
-#include "vault/shell/directory_store.hpp"
+#include "host/open_store.hpp"
 
 namespace keelhold {
 namespace {
@@ -12,8 +12,9 @@ constexpr Duration dying_time = 24h;
 
 }  // namespace
 
-CheckerProcess::CheckerProcess(const Setting& setting, NetworkGuard network)
-    : writer_(directory_writer(setting.store), setting.max_bytes_per_second), network_(std::move(network)) {}
+CheckerProcess::CheckerProcess(const Setting& setting, std::shared_ptr<StoreWriter> writer,
+                               NetworkGuard network)
+    : writer_(std::move(writer), setting.max_bytes_per_second), network_(std::move(network)) {}
 
 Expected<std::unique_ptr<CheckerProcess>> CheckerProcess::start(LogicLoop& loop, const Sandbox& sandbox,
                                                                 const Image& image, const Setting& setting) {
@@ -21,7 +22,11 @@ Expected<std::unique_ptr<CheckerProcess>> CheckerProcess::start(LogicLoop& loop,
   KEELHOLD_TRY(network);
   auto errors = CellStream::open();
   KEELHOLD_TRY(errors);
-  std::unique_ptr<CheckerProcess> made(new CheckerProcess(setting, std::move(*network)));
+  auto control = CellStream::open();
+  KEELHOLD_TRY(control);
+  auto store = open_store(setting.store, 2);
+  KEELHOLD_TRY(store);
+  std::unique_ptr<CheckerProcess> made(new CheckerProcess(setting, store->writer, std::move(*network)));
   // In the order of first_lane_descriptor.
   std::vector<Descriptor> own_lanes;
   for (int lane = 0; lane <= 2 * offer_lanes; ++lane) {
@@ -36,27 +41,41 @@ Expected<std::unique_ptr<CheckerProcess>> CheckerProcess::start(LogicLoop& loop,
                           is_vaults ? WriteRights::sync : WriteRights::create_and_sync);
     }
   }
+  std::ranges::move(store->lanes[0], std::back_inserter(own_lanes));
+  std::ranges::move(store->lanes[1], std::back_inserter(made->vaults_lanes_));
   const Cell cell{.genesis = setting.genesis,
+                  .input = control->inside.get(),
                   .errors = errors->inside.get(),
                   .network = setting.guards_network ? &made->network_ : nullptr,
-                  .store = setting.store,
+                  .store = setting.shown_store,
                   .lanes = own_lanes};
-  auto inmate = sandbox.start(image, {"--checker", setting.genesis, setting.store}, cell);
+  auto inmate = sandbox.start(
+      image,
+      {"--checker", setting.genesis, setting.shown_store, std::to_string(setting.checkpoint_period / 1s)},
+      cell);
   KEELHOLD_TRY(inmate);
   made->inmate_ = std::move(*inmate);
   made->log_.emplace(loop, std::move(errors->outside),
                      [&loop](std::string_view line) { loop.logger().relay("checker", line, {}); });
+  made->control_ = std::move(control->outside);
+  made->starting_.emplace(loop, made->control_.get(), [&loop, self = made.get(), limits = setting.limits] {
+    self->on_started(loop, limits);
+  });
   return made;
 }
 
-// Its lanes to the writer are shut at once, so nobody need wait for it to die.
-Expected<> CheckerProcess::limit(const ResourceLimits& limits) const {
-  // Well below the time after which a warden calls the host silent.
-  const auto deadline = std::chrono::steady_clock::now() + 1s;
-  while (inmate_->pid() == 0 && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(1ms);
-  return inmate_->limit(limits);
+// No sooner, since the limit on memory counts from what the process has mapped.
+void CheckerProcess::on_started(LogicLoop& loop, const ResourceLimits& limits) {
+  Bytes byte(1);
+  if (::recv(control_.get(), byte.data(), byte.size(), MSG_DONTWAIT) == 1) {
+    const Expected<> limited = inmate_->limit(limits).and_then([&] { return send_all(control_, byte); });
+    if (!limited) loop.warn("cannot start the checker: {}", limited.error().message);
+  }
+  starting_.reset();
+  control_ = {};
 }
 
+// Its lanes to the writer are shut at once, so nobody need wait for it to die.
 CheckerProcess::~CheckerProcess() {
   if (!inmate_) return;
   inmate_->kill();

@@ -14,8 +14,11 @@ class CheckerProcess {
   struct Setting {
     std::filesystem::path genesis;
     std::filesystem::path store;
+    std::filesystem::path shown_store;  // what the sandboxes see: see store_shown()
     u64 max_bytes_per_second = 0;
     bool guards_network = false;
+    Duration checkpoint_period{};
+    ResourceLimits limits;
   };
 
   // `image` is a vault's program, in another layout than the vault's own.
@@ -24,18 +27,21 @@ class CheckerProcess {
   ~CheckerProcess();
 
   const Inmate& inmate() const { return *inmate_; }
-  // It may wait a moment for the sandbox, which can be slower than the vault's.
-  Expected<> limit(const ResourceLimits& limits) const;
   // For the vault's cell. They must be closed here once it has started.
   std::vector<Descriptor> take_vaults_lanes() { return std::move(vaults_lanes_); }
 
  private:
-  CheckerProcess(const Setting& setting, NetworkGuard network);
+  CheckerProcess(const Setting& setting, std::shared_ptr<StoreWriter> writer, NetworkGuard network);
+
+  void on_started(LogicLoop& loop, const ResourceLimits& limits);
 
   WriterService writer_;
   NetworkGuard network_;
   std::optional<Inmate> inmate_;
   std::optional<LogRelay> log_;
+  // The checker's input. It sends a byte once its program runs, and takes no offer until it gets one back.
+  Descriptor control_;
+  std::optional<Watch> starting_;
   std::vector<Descriptor> vaults_lanes_;
 };
 

@@ -38,16 +38,19 @@ Expected<AgentConfig> read_agent_config(ConfigTable table) {
              .more_replicas = addresses("more_replicas"),
              .more_vaults = addresses("more_vaults"),
              .more_doors = addresses("more_doors"),
-             .archive = addresses("archive_addresses"),
              .drill = table.flag("drill", network.drill)};
   if (table.has("witness_listen")) config.witness_listen = table.address("witness_listen");
-  table.number<Bay>("vault_bays", 0);  // retired
+  // Retired.
+  table.number<Bay>("vault_bays", 0);
+  addresses("archive_addresses");
   if (config.role == Role::vault) {
     config.bays = keelhold::limits::vault_bays;
     // As ClusterDirectory lays it out.
     const auto usual = config.genesis.parent_path() / "stores" / fmt::format("seat{}", config.seat);
     config.store = table.has("store") ? table.path("store") : usual;
     config.max_store_rate = table.size("max_store_rate", config.max_store_rate);
+    if (table.has("checkpoint_period")) config.checkpoint_period = table.duration("checkpoint_period", {});
+    if (config.checkpoint_period.value_or(1s) < 1s) table.reject("checkpoint_period", "must be at least 1s");
   }
   KEELHOLD_TRY(table.finish());
   return config;
@@ -66,6 +69,8 @@ std::string to_toml(const AgentConfig& config) {
   std::string store;
   if (config.role == Role::vault)
     store = fmt::format("max_store_rate = {}  # bytes a second\n", config.max_store_rate);
+  if (config.checkpoint_period)
+    store += fmt::format("checkpoint_period = \"{}s\"\n", *config.checkpoint_period / 1s);
   if (!config.store.empty()) store += fmt::format("store = {:?}\n", config.store.string());
   return fmt::format(
       R"(# keelhold agent --config FILE. The agent's key and the host's disks are beside this file.
@@ -91,14 +96,13 @@ restrict_network = {}
 more_replicas = {}  # hosts that were added later: the agent's address, with the next port
 more_vaults = {}
 more_doors = {}  # one for each bay
-archive_addresses = {}
 drill = {}
 {})",
       stored_format, config.name, config.seat, name_of(config.role), config.bays, to_string(config.listen),
       config.genesis.string(), config.images.string(), config.allow_no_sandbox, store, config.limits.memory,
       config.limits.file_size, config.limits.open_files, config.limits.threads, config.limits.processors,
       config.limits.disk, config.limits.files, network.restricted, texts(network.more_replicas),
-      texts(network.more_vaults), texts(network.more_doors), texts(network.archive), network.drill, witness);
+      texts(network.more_vaults), texts(network.more_doors), network.drill, witness);
 }
 
 }  // namespace keelhold

@@ -14,7 +14,6 @@ struct NetworkConfig {
   std::vector<Address> more_replicas;  // the peer addresses of hosts that were added later
   std::vector<Address> more_vaults;    // likewise, of their first bays
   std::vector<Address> more_doors;     // likewise, of each bay
-  std::vector<Address> archive;        // this seat's S3 service
   // Lets a process call the doors and listen on a port of its own, as a drill's attacks must. No gain was
   // measured. It is off because an intruder could do the same. Turn it on only with drill images, as
   // ClusterPlan::drill does. See journal/attacks-that-won.md and journal/limits-without-privileges.md.
@@ -41,6 +40,7 @@ struct AgentConfig {
   // Of a vault host: the seat's write-once store, and how fast the agent writes to it.
   std::filesystem::path store;
   u64 max_store_rate = 200'000'000;
+  std::optional<Duration> checkpoint_period;  // how often the store takes one, if not daily
 };
 
 Expected<AgentConfig> load_agent_config(const std::filesystem::path& file);

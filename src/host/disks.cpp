@@ -151,6 +151,9 @@ Expected<std::size_t> HostDisks::set_aside(Bay bay) const {
       shrink_gradually(file, call);
       dropped += fs::remove_all(file);
     }
+    // A disk that only the warden disputes has no notice yet, and `recover` looks for one.
+    const Descriptor notice(
+        ::open((disk / fork_notice_name).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
     if (is_renamed) {
       fs::rename(disk, aside_path());
     } else {

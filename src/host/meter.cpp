@@ -23,20 +23,20 @@ constexpr int attempts_to_find_a_file = 50;
 // A process that is exiting cannot be measured either, and should be reported by its own exit status.
 constexpr int most_failed_measurements = 3;
 
-struct Entry {
+struct FolderEntry {
   std::string name;
   ino_t inode;
 };
 
 // All of a directory's entries, or more than `most` of them. They are read in one call, during which the
 // kernel lets nothing be renamed: between two calls, a file could move to the part that has been read.
-std::optional<std::vector<Entry>> list(const Descriptor& directory, std::size_t most) {
+std::optional<std::vector<FolderEntry>> list(const Descriptor& directory, std::size_t most) {
   for (std::size_t size = 64 * kib;; size *= 4) {
     const auto buffer = std::make_unique_for_overwrite<char[]>(size);
     ::lseek(directory.get(), 0, SEEK_SET);
     const ssize_t filled = ::getdents64(directory.get(), buffer.get(), size);
     if (filled < 0) return {};
-    std::vector<Entry> entries;
+    std::vector<FolderEntry> entries;
     for (ssize_t at = 0; at < filled;) {
       const auto* entry = reinterpret_cast<const dirent64*>(buffer.get() + at);
       const std::string_view name = entry->d_name;
@@ -81,7 +81,7 @@ struct Meter::Shared {
     std::unordered_set<ino_t> missed;
     for (int attempt = 0; attempt < attempts_to_find_a_file; ++attempt) {
       const std::unordered_set<ino_t> wanted = std::exchange(missed, {});
-      for (const Entry& entry : list(disk, limits.files).value_or(std::vector<Entry>{})) {
+      for (const FolderEntry& entry : list(disk, limits.files).value_or(std::vector<FolderEntry>{})) {
         if (attempt > 0 && !wanted.contains(entry.inode)) continue;
         struct stat about{};
         if (::fstatat(disk.get(), entry.name.c_str(), &about, AT_SYMLINK_NOFOLLOW) != 0) {
@@ -103,7 +103,7 @@ struct Meter::Shared {
     const Descriptor descriptors = open_directory(process.get(), "fd");
     const auto entries = list(descriptors, std::numeric_limits<std::size_t>::max());
     if (!entries || entries->empty()) return false;
-    for (const Entry& entry : *entries) {
+    for (const FolderEntry& entry : *entries) {
       struct stat about{};
       if (::fstatat(descriptors.get(), entry.name.c_str(), &about, 0) != 0) continue;
       if (S_ISREG(about.st_mode) && about.st_nlink == 0) files[about.st_ino] = about.st_blocks * block_bytes;

@@ -15,6 +15,7 @@
 
 #include "base/allowance.hpp"
 #include "host/descriptor_message.hpp"
+#include "net/socket_address.hpp"
 #include "net/sockets.hpp"
 #include "os/spawn.hpp"
 #include "os/threads.hpp"
@@ -45,10 +46,19 @@ Descriptor copy_descriptor(const ProcessHandle& process, int number) {
   return Descriptor(static_cast<int>(::syscall(SYS_pidfd_getfd, process.descriptor(), number, 0)));
 }
 
-bool copy_address(pid_t process, u64 from, sockaddr_in& to) {
-  const iovec local{&to, sizeof to};
-  const iovec remote{std::bit_cast<void*>(from), sizeof to};
-  return ::process_vm_readv(process, &local, 1, &remote, 1, 0) == sizeof to;
+bool copy_address(pid_t process, u64 from, SocketAddress& to) {
+  const iovec local{to.get(), to.size};
+  const iovec remote{std::bit_cast<void*>(from), to.size};
+  return ::process_vm_readv(process, &local, 1, &remote, 1, 0) == to.size;
+}
+
+// A stop signal restarts a call that has been carried out already, so a repeat gets the first answer again.
+int connect_or_bind(bool connects, const Descriptor& socket, const Address& address) {
+  SocketAddress native(address);
+  if (!connects && local_address(socket) == address) return 0;
+  if ((connects ? ::connect : ::bind)(socket.get(), native.get(), native.size) == 0 || errno == EISCONN)
+    return 0;
+  return errno == EALREADY ? EINPROGRESS : errno;
 }
 
 }  // namespace
@@ -87,11 +97,12 @@ struct NetworkGuard::Shared {
       if (!permits(&Shared::listeners, local_address(socket))) return EACCES;
       return ::listen(socket.get(), static_cast<int>(call.args[1])) == 0 ? 0 : errno;
     }
-    sockaddr_in native{};
+    SocketAddress native;
+    native.size = std::min(native.size, static_cast<socklen_t>(call.args[2]));
     if (!copy_address(process.pid(), call.args[1], native)) return errno;
-    if (native.sin_family != AF_INET) return EAFNOSUPPORT;
+    if (!native.address()) return EAFNOSUPPORT;
     const bool connects = call.nr == SYS_connect;
-    const Address address{ntohl(native.sin_addr.s_addr), ntohs(native.sin_port)};
+    const Address address = *native.address();
     if (!permits(connects ? &Shared::destinations : &Shared::listeners, address)) return EACCES;
     if (connects && !take_local_port(address)) return EADDRNOTAVAIL;
     // A connection stays in the kernel after its process has died, for as long as the other end likes.
@@ -102,8 +113,7 @@ struct NetworkGuard::Shared {
     // time it could hang whichever thread outside happens to let go of the socket last.
     const linger at_once{.l_onoff = 1, .l_linger = 0};
     if (::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once) != 0) return errno;
-    const auto* name = reinterpret_cast<const sockaddr*>(&native);
-    return (connects ? ::connect : ::bind)(socket.get(), name, sizeof native) == 0 ? 0 : errno;
+    return connect_or_bind(connects, socket, address);
   }
 
   bool permits(std::vector<PortRange> Shared::* allowed, const Address& address) {
@@ -151,7 +161,7 @@ Expected<> NetworkGuard::try_out() {
                             .before_exec = guard->entrance()});
   KEELHOLD_TRY(child);
   Expected<> outcome = guard->start();
-  sockaddr_in nothing{};
+  SocketAddress nothing;
   if (outcome && !copy_descriptor(*child, 0)) outcome = system_failure("cannot use", "pidfd_getfd");
   if (outcome && !copy_address(child->pid(), 0, nothing) && errno != EFAULT)
     outcome = system_failure("cannot use", "process_vm_readv");

@@ -7,7 +7,7 @@
 
 namespace keelhold {
 
-// Consecutive ports of one IPv4 address.
+// Consecutive ports of one address.
 struct PortRange {
   Address first;
   u32 count = 1;
@@ -27,9 +27,11 @@ class NetworkGuard {
   // Beyond this many calls a second, and as many at once, the process has to wait.
   static constexpr int calls_per_second = 1000;
   // Beyond these, connecting to one address fails. Each connection takes one of the 28,000 local ports that
-  // the whole host has for that address, and may keep it. In a lease of 20 minutes these allow 13,000.
+  // the whole host has for that address, and may keep it. In a lease of 20 minutes these allow 12,000.
+  // Each also costs its listener a handshake. An honest process dials a peer that is down ten times in the
+  // first second, and then four times a second.
   static constexpr int connections_per_second = 10;
-  static constexpr int connections_at_once = 1000;
+  static constexpr int connections_at_once = 32;
 
   // Fails, and says why, if this host does not allow it. Finds out by trying.
   static Expected<> try_out();

@@ -11,13 +11,12 @@ struct Reach {
   bool replicas = false;
   bool vaults = false;
   bool doors = false;
-  bool archive = false;
 };
 
 // No role reaches an agent or a warden. A role that is not listed reaches nothing.
 constexpr Reach reach_by_role[] = {
     {.role = Role::replica, .replicas = true, .vaults = true, .doors = true},
-    {.role = Role::vault, .replicas = true, .vaults = true, .archive = true},
+    {.role = Role::vault, .replicas = true, .vaults = true},
     {.role = Role::door, .replicas = true},
 };
 
@@ -41,7 +40,6 @@ std::vector<PortRange> allowed_destinations(const Genesis& genesis, const AgentC
   for (const Address& host : network.more_replicas) add(reach->replicas, host);
   for (const Address& host : network.more_vaults) add(reach->vaults, host, limits::vault_bays);
   for (const Address& bay : network.more_doors) add(reach->doors, bay);
-  for (const Address& service : network.archive) add(reach->archive, service);
   return allowed;
 }
 

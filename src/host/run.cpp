@@ -10,10 +10,12 @@
 #include "host/master.hpp"
 #include "host/meter.hpp"
 #include "host/network_rules.hpp"
+#include "host/open_store.hpp"
 #include "host/sandbox.hpp"
 #include "host/warden_record.hpp"
 #include "host/watchdog.hpp"
 #include "host/witness_process.hpp"
+#include "net/congestion.hpp"
 #include "net/floods.hpp"
 #include "net/link.hpp"
 #include "net/pipe_channel.hpp"
@@ -46,17 +48,16 @@ struct Programs {
 };
 
 // It blocks, as a store may.
-Expected<Programs> link_programs(const AgentConfig& config, const ImageList& list,
-                                 const std::string& variant) {
+Expected<Programs> link_programs(const AgentConfig& config, const std::filesystem::path& home,
+                                 const ImageList& list, const std::string& variant) {
   const auto link = [&] {
     return link_image(list, config.images, config.seat, variant, config.role, random_bytes<LayoutSeed>());
   };
   auto image = link();
   KEELHOLD_TRY(image);
   if (config.role != Role::vault) return Programs{std::move(*image), {}};
-  std::error_code error;
-  std::filesystem::create_directories(config.store, error);
-  if (error) return failure("cannot make the store {}: {}", config.store.string(), error.message());
+  KEELHOLD_TRY(prepare_store(config.store));
+  KEELHOLD_TRY(prepare_store(store_shown(config.store, home)));
   auto checker = link();
   KEELHOLD_TRY(checker);
   return Programs{std::move(*image), std::move(*checker)};
@@ -138,7 +139,9 @@ class Host final : public Machine {
     linking_[bay] = {order.variant, list.version};
     loop_.run(
         Queue::compute,
-        [&config = config_, list, variant = order.variant] { return link_programs(config, list, variant); },
+        [&config = config_, &home = home_, list, variant = order.variant] {
+          return link_programs(config, home, list, variant);
+        },
         [this, bay](Expected<Programs> programs) { linking_.at(bay).programs = std::move(programs); });
     return false;
   }
@@ -170,18 +173,20 @@ class Host final : public Machine {
     std::unique_ptr<CheckerProcess> checker;
     std::vector<Descriptor> lanes;
     if (programs->checker) {
-      auto started =
-          CheckerProcess::start(loop_, sandbox_, *programs->checker,
-                                {config_.genesis, config_.store, config_.max_store_rate, guards_network_});
+      auto started = CheckerProcess::start(
+          loop_, sandbox_, *programs->checker,
+          {config_.genesis, config_.store, store_shown(config_.store, home_), config_.max_store_rate,
+           guards_network_, config_.checkpoint_period.value_or(default_checkpoint_period), config_.limits});
       KEELHOLD_TRY(started);
       checker = std::move(*started);
       lanes = checker->take_vaults_lanes();
       // A vault has no disk.
       cell.disk.clear();
-      cell.store = config_.store;
+      cell.store = store_shown(config_.store, home_);
       cell.lanes = lanes;
       arguments = {"--genesis", cell.genesis, "--dir", cell.store};
     }
+    arguments.insert(arguments.end(), {"--agent-version", std::to_string(this_release().versions.newest)});
     auto inmate = sandbox_.start(image, arguments, cell);
     KEELHOLD_TRY(inmate);
 
@@ -192,15 +197,15 @@ class Host final : public Machine {
     // A process that closes its end says nothing more, so the warden takes it for hung.
     process.channel.emplace(
         loop_, std::move(output->outside), std::move(input->outside),
-        [this, bay](FromProcess message) { agent_.on_process_message(bay, std::move(message)); },
+        [this, bay](FromProcess message) { on_process_message(bay, std::move(message)); },
         [](const Error& /*reason*/) {});
     process.log_fields = {{"bay", bay}, {"variant", order.variant}};
     process.log.emplace(loop_, std::move(errors->outside), [this, &process](std::string_view line) {
       loop_.logger().relay(name_of(config_.role), line, process.log_fields);
     });
     // A replica may read its disk before it asks for a lease, so it is watched from the start.
-    if (const Expected<> watched =
-            kill_after(process.inmate.root(), loop_.now() + Agent::longest_wait_for_lease);
+    if (const Expected<> watched = kill_after(
+            process.inmate.root(), loop_.now() + Agent::longest_wait_for_lease(order, is_empty(bay)));
         !watched) {
       loop_.halt(watched.error());
     }
@@ -305,6 +310,18 @@ class Host final : public Machine {
     std::optional<Expected<Programs>> programs;  // once the linker has ended
   };
 
+  void on_process_message(Bay bay, FromProcess message) {
+    if (const auto* born = std::get_if<Born>(&message)) {
+      const auto version = common_version(this_release().versions, born->release.versions);
+      if (!version) {
+        loop_.warn("killing the process in bay {}: {}", bay, version.error().message);
+        return kill(bay);
+      }
+      processes_.at(bay).channel->set_version(*version);
+    }
+    agent_.on_process_message(bay, std::move(message));
+  }
+
   Expected<> bound(Bay bay, const Grant& grant) {
     const LeaseTerms& lease = grant.lease.terms;
     Process& process = processes_.at(bay);
@@ -313,10 +330,7 @@ class Host final : public Machine {
     KEELHOLD_TRY(meter);
     process.meter = std::move(*meter);
     process.network.allow(allowed_destinations(destinations_, grant), allowed_listeners(lease, config_));
-    if (process.checker) {
-      KEELHOLD_TRY(process.checker->limit(config_.limits));
-      KEELHOLD_TRY(kill_after(process.checker->inmate().root(), lease.expires));
-    }
+    if (process.checker) KEELHOLD_TRY(kill_after(process.checker->inmate().root(), lease.expires));
     // Killing the init kills the process only once the init gets a processor, for which the process competes.
     const auto itself = ProcessHandle::open(process.inmate.pid());
     KEELHOLD_TRY(itself);
@@ -347,7 +361,9 @@ class Host final : public Machine {
                     .open_network = has_sandbox() && !guards_network_,
                     .image_list_version = images_.list().version,
                     .image_list = digest_of(images_.list()),
-                    .ignores_images = images_.ignores_store()};
+                    .ignores_images = images_.ignores_store(),
+                    .lacks_bbr = !config_.listen.ip.is_loopback() && !check_congestion_control(),
+                    .release = this_release()};
     for (auto& [bay, process] : processes_) {
       process.usage = usage_of(process.pid);
       log_refusal(bay);
@@ -471,7 +487,7 @@ Expected<> run_agent(const std::filesystem::path& config_file, const std::filesy
   const Expected<std::unique_ptr<Listener>> listener =
       Listener::open(loop, handshaker, config->listen, {.key = *key, .callee = HolderOf{key->public_key()}},
                      [&](Session session) {
-                       const u32 source = session.peer_address.ip;
+                       const IpAddress source = session.peer_address.ip;
                        if (host.accept(std::move(session))) (*listener)->reserve_room_for(source);
                      });
   if (!listener)

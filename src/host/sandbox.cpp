@@ -194,6 +194,7 @@ Expected<> Inmate::limit(const ResourceLimits& limits) const {
   KEELHOLD_TRY(lower_limit(process, RLIMIT_NOFILE, limits.open_files));
   // Threads are counted for each user namespace. Without one, all of the user's would count.
   if (init) KEELHOLD_TRY(lower_limit(process, RLIMIT_NPROC, limits.threads));
+  KEELHOLD_TRY(lower_limit(process, RLIMIT_RTPRIO, 0));
   KEELHOLD_TRY(limit_processors(process, limits.processors));
   return lower_limit(process, RLIMIT_CORE, 0);
 }

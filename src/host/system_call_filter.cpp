@@ -77,14 +77,16 @@ Expected<> write_system_call_filter(const Descriptor& out, bool reads_store) {
   // A thread that waits in these keeps its files alive after they are closed, beyond the limit on open files.
   for (const char* name : {"poll", "ppoll"}) allow(name, {is_below(1, 8)});
   // The host's network is shared, and with it the abstract Unix sockets of its services. So only TCP.
-  allow("socket", {is(0, AF_INET), is(1, SOCK_STREAM, ~u32{SOCK_NONBLOCK | SOCK_CLOEXEC}), is(2, 0)});
+  for (const u32 family : {AF_INET, AF_INET6})
+    allow("socket", {is(0, family), is(1, SOCK_STREAM, ~u32{SOCK_NONBLOCK | SOCK_CLOEXEC}), is(2, 0)});
   for (const u32 option : {SO_REUSEADDR, SO_KEEPALIVE, SO_RCVBUF, SO_SNDBUF})
     allow("setsockopt", {is(1, SOL_SOCKET), is(2, option)});
-  for (const u32 option : {TCP_NODELAY, TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_USER_TIMEOUT})
+  for (const u32 option : {TCP_NODELAY, TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_USER_TIMEOUT, TCP_CONGESTION})
     allow("setsockopt", {is(1, IPPROTO_TCP), is(2, option)});
   // Urgent data on the agent's sockets would take the agent through kernel code that has had flaws.
   allow("sendto", {is(3, 0, ~u32{MSG_NOSIGNAL | MSG_DONTWAIT | MSG_MORE})});
   for (const u32 option : {SO_ERROR, SO_MEMINFO}) allow("getsockopt", {is(1, SOL_SOCKET), is(2, option)});
+  allow("getsockopt", {is(1, IPPROTO_TCP), is(2, TCP_INFO)});
   for (const u32 command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL}) allow("fcntl", {is(1, command)});
   // A lease works through a read-only bind too. It would make an object look damaged to the checker.
   if (!reads_store) allow("fcntl", {is(1, F_SETLEASE)});
@@ -93,6 +95,8 @@ Expected<> write_system_call_filter(const Descriptor& out, bool reads_store) {
   // On itself only, and not on the init that has to run for the sandbox to end.
   allow("prlimit64", {is(0, 0)});
   for (const char* name : {"getpriority", "setpriority"}) allow(name, {is(0, PRIO_PROCESS), is(1, 0)});
+  // For short turns. Its limits deny it any real-time priority.
+  allow("sched_setattr", {is(0, 0)});
   // The thread sanitizer may start itself again without address randomisation. All ones only asks.
   for (const u32 persona : {~0U, u32{ADDR_NO_RANDOMIZE}}) allow("personality", {is(0, persona)});
 

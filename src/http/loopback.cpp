@@ -11,7 +11,7 @@ bool names_loopback(std::string_view host) {
   std::string name(host.substr(0, host.find(':')));
   if (name.ends_with('.')) name.pop_back();
   const auto address = parse_address(name + ":0");
-  return address ? is_loopback(address->ip) : boost::iequals(name, "localhost");
+  return address ? address->ip.is_loopback() : boost::iequals(name, "localhost");
 }
 
 }  // namespace keelhold

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/chrono.h>
 #include <linux/sockios.h>
+#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
 #include <boost/asio/as_tuple.hpp>
@@ -11,7 +12,9 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
+#include <deque>
 #include <map>
+#include <mutex>
 
 #include "http/problem.hpp"
 #include "http/target.hpp"
@@ -45,10 +48,15 @@ constexpr auto without_throwing = asio::as_tuple(use_awaitable);
 constexpr Duration accept_pause = 20ms;
 constexpr std::size_t accepts_per_turn = 256;
 constexpr std::size_t starts_per_turn = 4;
+// Displaced connections that their threads have yet to close.
+constexpr std::size_t max_closing = 16;
 constexpr Duration longest_linger = 2s;
 // The kernel takes twice these, each way. Thousands of connections may wait, and hundreds are served.
 constexpr std::size_t waiting_kernel_bytes = 8 * kib;
 constexpr int served_kernel_bytes = 32 * kib;
+// Those buffers must hold several segments, or each waits 40 ms for a delayed acknowledgement. Loopback's
+// have 64 KiB.
+constexpr int max_segment_bytes = 16 * kib;
 // A body passes through it. Trailers must fit in it whole, which is their only limit.
 constexpr std::size_t buffer_bytes = 2 * HttpServer::most_header_bytes;
 
@@ -171,24 +179,29 @@ awaitable<void> linger(beast::tcp_stream& stream) {
   }
 }
 
-asio::ssl::context context_of(const HttpsIdentity& identity) {
+std::shared_ptr<asio::ssl::context> context_of(const HttpsIdentity& identity) {
   SSL_CTX_up_ref(identity.context.get());
-  return asio::ssl::context(identity.context.get());
+  return std::make_shared<asio::ssl::context>(identity.context.get());
 }
 
 }  // namespace
 
-// A connection that fails throws, which ends its coroutine and nothing else.
+// A connection that fails throws, which ends its coroutine and nothing else. Each is served by one thread,
+// which alone touches its socket. The first thread also accepts, and decides whose turn it is.
 struct HttpServer::State : std::enable_shared_from_this<State> {
-  State(EventLoop& answering, Handler handle) : loop(answering), handler(std::move(handle)) {}
+  State(EventLoop& answering, Handler handle, HttpCapacity capacity)
+      : loop(answering),
+        handler(std::move(handle)),
+        max_connections(capacity.connections),
+        contexts(capacity.threads) {}
 
   using Instant = std::chrono::steady_clock::time_point;
 
   struct Visit {
-    Visit(u64 arrival, u32 source, Socket socket) : id(arrival), ip(source), plain(std::move(socket)) {}
+    Visit(u64 arrival, IpAddress source, Socket socket) : id(arrival), ip(source), plain(std::move(socket)) {}
 
     u64 id;
-    u32 ip;
+    IpAddress ip;
     beast::tcp_stream plain;
     Instant idle_since;
   };
@@ -208,11 +221,14 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
   bool accept_some() {
     for (std::size_t count = 0; count < accepts_per_turn; ++count) {
       asio::ip::tcp::endpoint peer;
-      Socket socket(context);
+      Socket socket(contexts[accepted % contexts.size()]);
       beast::error_code error;
       if (acceptor.accept(socket, peer, error)) return error == asio::error::would_block;
+      ++accepted;
+      const std::scoped_lock lock(mutex);
       if (waiting.size() >= most_waiting_connections) displace(waiting.oldest_of_heaviest());
-      const u32 ip = peer.address().to_v4().to_uint();
+      const IpAddress ip = peer.address().is_v4() ? IpAddress(peer.address().to_v4().to_uint())
+                                                  : IpAddress::from_v6(peer.address().to_v6().to_bytes());
       const u64 id = ++last_id;
       visits[id] = std::make_shared<Visit>(id, ip, std::move(socket));
       waiting.insert(ip, id);
@@ -221,23 +237,28 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     return true;
   }
 
-  // A few at a time, since each may begin with a TLS handshake.
   awaitable<void> start_for_ever() {
     while (true) {
-      bool has_started = false;
-      for (std::size_t count = 0; count < starts_per_turn && !waiting.empty(); ++count) {
-        const u64 id = waiting.next_in_turn();
-        if (!make_room_for(visits.at(id)->ip)) continue;
-        start(id);
-        has_started = true;
-      }
-      next_start.expires_after(waiting.empty() ? patience : has_started ? Duration{} : accept_pause);
+      next_start.expires_after(start_some());
       co_await next_start.async_wait(without_throwing);
     }
   }
 
-  bool make_room_for(u32 ip) {
-    if (!is_full() || idle.empty()) return !is_full();
+  // A few at a time, since each may begin with a TLS handshake. Returns the pause before the next.
+  Duration start_some() {
+    const std::scoped_lock lock(mutex);
+    bool has_started = false;
+    for (std::size_t count = 0; count < starts_per_turn && !waiting.empty(); ++count) {
+      const u64 id = waiting.next_in_turn();
+      if (!make_room_for(visits.at(id)->ip)) continue;
+      start(id);
+      has_started = true;
+    }
+    return waiting.empty() ? patience : has_started ? Duration{} : accept_pause;
+  }
+
+  bool make_room_for(IpAddress ip) {
+    if (!is_full() || idle.empty() || closing >= max_closing) return !is_full();
     const u64 victim = idle.oldest_of_heaviest();
     const bool is_stale =
         visits.at(victim)->idle_since + patience_when_full < std::chrono::steady_clock::now();
@@ -245,7 +266,12 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     return !is_full();
   }
 
-  bool is_full() const { return served >= most_connections; }
+  void locked(const auto& change) {
+    const std::scoped_lock lock(mutex);
+    change();
+  }
+
+  bool is_full() const { return served >= max_connections; }
 
   void start(u64 id) {
     const std::shared_ptr<Visit> visit = visits.at(id);
@@ -255,8 +281,14 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     visit->plain.socket().set_option(Socket::receive_buffer_size(served_kernel_bytes), ignored);
     visit->plain.socket().set_option(Socket::send_buffer_size(served_kernel_bytes), ignored);
     become_idle(*visit);
-    co_spawn(context, serve(*visit),
-             [this, visit](const std::exception_ptr& /*failure*/) { remove(visit->id); });
+    // co_spawn() alone might begin here, under the lock.
+    asio::post(visit->plain.get_executor(), [this, visit, identity = tls] {
+      co_spawn(visit->plain.get_executor(), serve(*visit, identity),
+               [this, visit](const std::exception_ptr& /*failure*/) {
+                 close(*visit);
+                 locked([&] { forget(visit->id); });
+               });
+    });
   }
 
   // A visit that was displaced may still have had a whole request in its buffer.
@@ -271,16 +303,26 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
   }
 
   void displace(u64 id) {
-    note_displaced_connection(visits.at(id)->ip, loop.now());
-    remove(id);
+    const std::shared_ptr<Visit> visit = visits.at(id);
+    note_displaced_connection(visit->ip, loop.now());
+    if (!forget(id)) return close(*visit);
+    ++closing;
+    asio::post(visit->plain.get_executor(), [this, visit] {
+      close(*visit);
+      locked([&] { --closing; });
+    });
   }
 
-  void remove(u64 id) {
+  // True if it had a place among those that are served.
+  bool forget(u64 id) {
     const auto entry = visits.extract(id);
-    if (entry.empty()) return;
-    Visit& visit = *entry.mapped();
-    if (!waiting.erase(visit.ip, id)) --served;
-    idle.erase(visit.ip, id);
+    if (entry.empty() || waiting.erase(entry.mapped()->ip, id)) return false;
+    --served;
+    idle.erase(entry.mapped()->ip, id);
+    return true;
+  }
+
+  static void close(Visit& visit) {
     reset_on_close(visit, has_unsent(visit));
     visit.plain.close();
   }
@@ -299,9 +341,9 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
            bytes > 1;  // a FIN is one
   }
 
-  awaitable<void> serve(Visit& visit) {
-    if (tls) {
-      beast::ssl_stream<beast::tcp_stream&> secure(visit.plain, *tls);
+  awaitable<void> serve(Visit& visit, std::shared_ptr<asio::ssl::context> identity) {
+    if (identity) {
+      beast::ssl_stream<beast::tcp_stream&> secure(visit.plain, *identity);
       visit.plain.expires_after(patience);
       co_await secure.async_handshake(asio::ssl::stream_base::server, use_awaitable);
       co_await converse(secure, visit);
@@ -311,7 +353,7 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     } else {
       co_await converse(visit.plain, visit);
     }
-    asio::steady_timer pause(context);
+    asio::steady_timer pause(visit.plain.get_executor());
     for (Duration waited{}; waited < patience && has_unsent(visit); waited += accept_pause) {
       pause.expires_after(accept_pause);
       co_await pause.async_wait(use_awaitable);
@@ -337,9 +379,9 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
       keep_alive = parser.get().keep_alive() && parser.get().version() >= 11;
       const bool has_body = parser.get().method() != http::verb::head;
       request.body = std::move(parser.get().body());
-      idle.erase(visit.ip, visit.id);
-      HttpResponse response = co_await ask_loop(std::move(request));
-      become_idle(visit);
+      locked([&] { idle.erase(visit.ip, visit.id); });
+      HttpResponse response = co_await ask_loop(std::move(request), visit.plain.get_executor());
+      locked([&] { become_idle(visit); });
       // Or a stranger could keep its place by asking.
       if (response.status == static_cast<unsigned>(http::status::unauthorized)) keep_alive = false;
       reset_on_close(visit, true);
@@ -348,31 +390,37 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     }
   }
 
-  awaitable<HttpResponse> ask_loop(HttpRequest request) {
+  awaitable<HttpResponse> ask_loop(HttpRequest request, asio::any_io_executor thread) {
     HttpResponse response;
-    asio::steady_timer answered(context, asio::steady_timer::time_point::max());
-    // What is posted to the context runs only while this coroutine still waits.
-    Respond respond = [self = shared_from_this(), &response, &answered](HttpResponse given) {
-      asio::post(self->context, [&response, &answered, given = std::move(given)]() mutable {
+    asio::steady_timer answered(thread, asio::steady_timer::time_point::max());
+    // What is posted to the thread runs only while this coroutine still waits.
+    Respond respond = [self = shared_from_this(), thread, &response, &answered](HttpResponse given) {
+      asio::post(thread, [&response, &answered, given = std::move(given)]() mutable {
         response = std::move(given);
         answered.cancel();
       });
     };
-    loop.post(
-        [this, request = std::move(request), respond = std::move(respond)] { handler(request, respond); });
+    loop.post([this, request = std::move(request), respond = std::move(respond)]() mutable {
+      handler(request, std::move(respond));
+    });
     co_await answered.async_wait(without_throwing);
     co_return response;
   }
 
   EventLoop& loop;
   Handler handler;
-  std::optional<asio::ssl::context> tls;
-  Time certificate_expiry = never;  // the loop's alone
-  asio::io_context context{1};
+  const std::size_t max_connections;
+  std::shared_ptr<asio::ssl::context> tls;  // the first thread's alone
+  std::size_t accepted = 0;                 // likewise
+  Time certificate_expiry = never;          // the loop's alone
+  std::deque<asio::io_context> contexts;    // one for each thread
+  asio::io_context& context = contexts.front();
+  std::mutex mutex;  // for the next six, and each visit's `id` and `idle_since`
   std::map<u64, std::shared_ptr<Visit>>
       visits;  // an id is renewed whenever its visit becomes idle, so ids tell age
   u64 last_id = 0;
   std::size_t served = 0;
+  std::size_t closing = 0;
   SourceQueue waiting;  // not served yet
   SourceQueue idle;     // served, and with no request in the loop's hands
   asio::ip::tcp::acceptor acceptor{context};
@@ -381,22 +429,23 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
 
 Expected<std::unique_ptr<HttpServer>> HttpServer::open(EventLoop& loop, const Address& address,
                                                        const std::optional<HttpsFiles>& https,
-                                                       Handler handler) {
-  auto state = std::make_shared<State>(loop, std::move(handler));
+                                                       Handler handler, HttpCapacity capacity) {
+  auto state = std::make_shared<State>(loop, std::move(handler), capacity);
   if (https) {
     const auto identity = load_https_identity(*https);
     KEELHOLD_TRY(identity);
-    state->tls.emplace(context_of(*identity));
+    state->tls = context_of(*identity);
     state->certificate_expiry = identity->expires;
   }
   raise_open_file_limit();
   auto listener = listen_on(address);
   KEELHOLD_TRY(listener);
   limit_kernel_buffers(*listener, waiting_kernel_bytes);
+  ::setsockopt(listener->get(), IPPROTO_TCP, TCP_MAXSEG, &max_segment_bytes, sizeof max_segment_bytes);
   const Address bound = local_address(*listener);
   const int for_asio = ::fcntl(listener->get(), F_DUPFD_CLOEXEC, 0);
   if (for_asio < 0) return system_failure("cannot listen on", to_string(bound));
-  state->acceptor.assign(asio::ip::tcp::v4(), for_asio);
+  state->acceptor.assign(bound.ip.is_v6() ? asio::ip::tcp::v6() : asio::ip::tcp::v4(), for_asio);
   state->acceptor.non_blocking(true);
   return std::unique_ptr<HttpServer>(new HttpServer(std::move(state), bound));
 }
@@ -405,13 +454,18 @@ HttpServer::HttpServer(std::shared_ptr<State> state, Address address)
     : state_(std::move(state)), address_(address) {
   co_spawn(state_->context, state_->accept_for_ever(), asio::detached);
   co_spawn(state_->context, state_->start_for_ever(), asio::detached);
-  thread_ = start_thread("http", Priority::normal, [this] { state_->context.run(); });
+  for (asio::io_context& context : state_->contexts) {
+    threads_.push_back(start_thread("http", Priority::normal, [&context] {
+      const auto until_stopped = asio::make_work_guard(context);
+      context.run();
+    }));
+  }
 }
 
 void HttpServer::use(const HttpsIdentity& identity) {
   state_->certificate_expiry = identity.expires;
   // Each open connection keeps the old one alive.
-  asio::post(state_->context, [state = state_.get(), identity] { state->tls.emplace(context_of(identity)); });
+  asio::post(state_->context, [state = state_.get(), identity] { state->tls = context_of(identity); });
 }
 
 Time HttpServer::certificate_expiry() const {
@@ -419,8 +473,8 @@ Time HttpServer::certificate_expiry() const {
 }
 
 HttpServer::~HttpServer() {
-  state_->context.stop();
-  thread_.join();
+  for (asio::io_context& context : state_->contexts) context.stop();
+  for (std::thread& thread : threads_) thread.join();
 }
 
 }  // namespace keelhold

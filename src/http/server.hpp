@@ -7,12 +7,16 @@
 
 namespace keelhold {
 
-// HTTP/1.1 on a thread of its own, so that no client's pace or handshakes hold up the loop that answers.
-class HttpServer {
- public:
+struct HttpCapacity {
+  std::size_t threads = 1;
   // When this many are being served, a new one displaces an idle one of a source address that holds more than
   // its own. Otherwise it waits its turn.
-  static constexpr std::size_t most_connections = 512;
+  std::size_t connections = 512;
+};
+
+// HTTP/1.1 on threads of its own, so that no client's pace or handshakes hold up the loop that answers.
+class HttpServer {
+ public:
   static constexpr std::size_t most_waiting_connections = 4096;
   // While one waits, connections that have gone this long without a whole request are closed.
   static constexpr Duration patience_when_full = 1s;
@@ -26,7 +30,8 @@ class HttpServer {
 
   // Port 0 takes any that is free. The loop must not be running when the server is destroyed, nor run after.
   static Expected<std::unique_ptr<HttpServer>> open(EventLoop& loop, const Address& address,
-                                                    const std::optional<HttpsFiles>& https, Handler handler);
+                                                    const std::optional<HttpsFiles>& https, Handler handler,
+                                                    HttpCapacity capacity = {});
   ~HttpServer();
 
   const Address& address() const { return address_; }
@@ -41,7 +46,7 @@ class HttpServer {
 
   std::shared_ptr<State> state_;
   Address address_;
-  std::thread thread_;
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace keelhold

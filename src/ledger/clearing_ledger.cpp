@@ -30,6 +30,16 @@ void ClearingLedger::share_into(Snapshot& snapshot) {
   replies_.share_into(snapshot);
 }
 
+u64 ClearingLedger::state_bytes() const {
+  const LedgerState& tables = state();
+  return tables.accounts().size() * AccountRow::encoded_bytes +
+         tables.members().size() * (MemberRow::encoded_bytes + limits::unsettled_windows * sizeof(Sum)) +
+         tables.books().size() * BookRow::encoded_bytes + tables.holds().size() * HoldRow::encoded_bytes +
+         tables.returns().size() * ReturnRow::encoded_bytes +
+         tables.closed_windows().size() * WindowRow::encoded_bytes +
+         tables.ring().size() * (CallRow::encoded_bytes + Reply::encoded_bytes);
+}
+
 void ClearingLedger::begin_block(Time time, Time agreed, const std::vector<Digest>& batches) {
   KEELHOLD_ASSERT(is_runnable());
   agreed_ = agreed;
@@ -111,10 +121,12 @@ OperatorResult ClearingLedger::execute(const NumberedCommand& command) {
   if (command.serial < next_serial) return result_of(Disposition::decided_earlier);
   const auto action = decode<NumberedAction>(command.action);
   if (command.serial > next_serial || !action) return result_of(Disposition::too_early);
+  const auto next_book = static_cast<BookId>(state().books().size());
   const Entry entry = writer_.write_numbered(*action, agreed_);
   OperatorResult result = result_of_writing(Disposition::executed);
   result.verdict = entry.verdict;
   if (entry.type() == EntryType::opening) result.first_account = entry.credit;
+  if (state().counters().has_lost_ids && state().books().size() > next_book) skip_lost_ids_of(next_book);
   return result;
 }
 
@@ -141,13 +153,15 @@ OperatorResult ClearingLedger::execute(const ClerkCommand& command) {
 
 void ClearingLedger::skip_lost_ids(Time time) {
   writer_.stamp(time, seed_);
-  const auto microseconds = static_cast<u64>(time.time_since_epoch().count());
-  for (BookId book = 0; book < state().books().size(); ++book) {
-    const TransferId next = state().books()[book].last_id + 1;
-    const u64 room = BookRow::max_id - std::min(BookRow::max_id, next);
-    const u64 count = std::min(room, next < microseconds ? microseconds - next : microseconds);
-    if (count > 0) writer_.void_ids(book, count);
-  }
+  for (BookId book = 0; book < state().books().size(); ++book) skip_lost_ids_of(book);
+}
+
+void ClearingLedger::skip_lost_ids_of(BookId book) {
+  const auto microseconds = static_cast<u64>(time().time_since_epoch().count());
+  const TransferId next = state().books()[book].last_id + 1;
+  const u64 room = BookRow::max_id - std::min(BookRow::max_id, next);
+  const u64 count = std::min(room, next < microseconds ? microseconds - next : microseconds);
+  if (count > 0) writer_.void_ids(book, count);
 }
 
 OperatorResult ClearingLedger::result_of(Disposition disposition) const {

@@ -43,7 +43,8 @@ class ClearingLedger {
 
   // Between blocks. See LedgerState.
   void share_into(Snapshot& snapshot);
-  void copy_ahead(double share) { writer_.state().copy_ahead(share); }
+  // Of the rows that share_into() gives.
+  u64 state_bytes() const;
 
   const LedgerState& state() const { return writer_.state(); }
 
@@ -65,6 +66,7 @@ class ClearingLedger {
   ClearingLedger(LedgerState state, const BlockSeed& seed, TableOf<Reply> replies);
 
   void execute(const Call& call, GatewayId signer, Reply reply, CallResult& result);
+  void skip_lost_ids_of(BookId book);
   OperatorResult result_of(Disposition disposition) const;
   OperatorResult result_of_writing(Disposition disposition) const;
 

@@ -87,6 +87,7 @@ Entry EntryWriter::write_numbered(const NumberedAction& action, Time agreed) {
   judge(state_, action, entry);
   if (const auto* setting = std::get_if<SetTime>(&action);
       setting != nullptr && entry.verdict == Verdict::ok) {
+    entry.amount = static_cast<Amount>(time_.time_since_epoch().count());
     stamp(std::max(agreed, setting->not_before), seed_);
     entry.time = time_;
   }
@@ -113,7 +114,8 @@ Disposition EntryWriter::stop(const SuspendMember& action) {
 Disposition EntryWriter::stop(const StopGateway& action) {
   if (action.gateway >= state_.books().size()) return Disposition::invalid;
   const BookRow book = state_.books()[action.gateway];
-  if (book.revoked) return Disposition::already;
+  // A numbered revocation is not enough: an admission with a later serial may have been signed already.
+  if (book.stopped) return Disposition::already;
   if (book.admissions != action.admissions) return Disposition::undone;
   Entry entry = blank();
   judge(state_, RevokeGateway{action.gateway}, entry);

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "protocol/command_result.hpp"
+#include "protocol/genesis.hpp"
 
 namespace keelhold {
 

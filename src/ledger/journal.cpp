@@ -1,20 +1,45 @@
 #include "ledger/journal.hpp"
 
 namespace keelhold {
+namespace {
 
-Digest leaf_of(ByteView encoded_entry) {
-  static constexpr std::array<u8, 1> separator{0};
-  return sha256({bytes_of(JournalEntry::domain), separator, encoded_entry});
+constexpr std::size_t tail_page_bytes = 4 * kib;
+// Room is kept for entries of this average length. Longer ones make the tail move once in a while.
+constexpr std::size_t expected_entry_bytes = 256;
+
+ByteView take_entry(ByteView& entries) {
+  const auto length = entry_length(entries);
+  KEELHOLD_ASSERT(length.has_value());
+  return std::exchange(entries, entries.subspan(*length)).first(*length);
 }
 
-MerkleTree tree_of(ByteView encoded_entries) {
-  constexpr std::size_t stride = JournalEntry::encoded_bytes;
-  KEELHOLD_ASSERT(encoded_entries.size() % stride == 0);
-  MerkleTree tree;
-  tree.reserve(encoded_entries.size() / stride);
-  for (std::size_t offset = 0; offset < encoded_entries.size(); offset += stride) {
-    tree.append(leaf_of(encoded_entries.subspan(offset, stride)));
+// Every page but the last is full, and the last entry ends the last page.
+Expected<Bytes> take_tail(u64 entries, UnreadPages& unread) {
+  Bytes tail;
+  std::size_t measured = 0;
+  while (entries > 0) {
+    if (const auto length = entry_length(ByteView(tail).subspan(measured))) {
+      measured += *length;
+      --entries;
+      continue;
+    }
+    if (tail.size() - measured >= max_entry_bytes) return failure("the journal has a malformed entry");
+    if (unread.empty() || !unread.front()) return failure("the snapshot lacks pages");
+    const Bytes& page = *std::exchange(unread, unread.subspan(1)).front();
+    if (tail.size() % tail_page_bytes != 0 || page.empty() || page.size() > tail_page_bytes)
+      return failure("a page has the wrong size");
+    tail.insert(tail.end(), page.begin(), page.end());
   }
+  if (measured != tail.size()) return failure("a page has the wrong size");
+  return tail;
+}
+
+}  // namespace
+
+MerkleTree tree_of(ByteView encoded_entries) {
+  MerkleTree tree;
+  tree.reserve(encoded_entries.size() / JournalEntry::encoded_bytes);
+  while (!encoded_entries.empty()) tree.append(entry_leaf(take_entry(encoded_entries)));
   return tree;
 }
 
@@ -31,48 +56,62 @@ Expected<Journal> Journal::restore(u64 segment_entries, u64 size, UnreadPages& u
   const auto roots =
       PagedTable<Digest>::restore(OpenPages::root_count(shape, size / segment_entries), unread);
   KEELHOLD_TRY(roots);
-  const auto tail = Entries::restore(size % segment_entries, unread);
+  const auto tail = take_tail(size % segment_entries, unread);
   KEELHOLD_TRY(tail);
   std::vector<Digest> open;
   while (open.size() < roots->size()) open.push_back((*roots)[open.size()]);
   auto pages = OpenPages::restore(shape, size / segment_entries, open);
   if (!pages) return failure("the journal is too long");
   Journal journal(std::move(*pages));
-  for (u64 index = 0; index < tail->size(); ++index) journal.append((*tail)[index]);
+  journal.append(*tail);
   return journal;
 }
 
-Position Journal::append(const JournalEntry& entry) {
-  const Position position = append_unhashed(entry);
-  hash_appended();
-  return position;
-}
-
-Position Journal::append_unhashed(const JournalEntry& entry) {
-  const Position position = size();
-  std::array<u8, JournalEntry::encoded_bytes> encoded;
-  encode_at(encoded.data(), entry);
-  tail_.push_back_encoded(encoded);
-  tail_entries_.insert(tail_entries_.end(), encoded.begin(), encoded.end());
-  if (tail_.size() == segment_entries_) seal();
-  return position;
-}
-
-void Journal::hash_appended() {
-  constexpr std::size_t stride = JournalEntry::encoded_bytes;
-  while (tail_tree_.size() < tail_.size()) {
-    tail_tree_.append(leaf_of(tail_entries().subspan(tail_tree_.size() * stride, stride)));
+void Journal::append(ByteView entries) {
+  while (!entries.empty()) {
+    const ByteView entry = take_entry(entries);
+    tail_entries_.insert(tail_entries_.end(), entry.begin(), entry.end());
+    offsets_.push_back(static_cast<u32>(tail_entries_.size()));
+    tail_tree_.append(entry_leaf(entry));
+    if (tail_tree_.size() == segment_entries_) seal();
   }
+  fill_pages();
 }
 
 Digest Journal::root() const {
-  KEELHOLD_ASSERT(tail_tree_.size() == tail_.size());
-  return pages_.root(tail_.size() > 0 ? std::optional(tail_tree_.root()) : std::nullopt);
+  return pages_.root(tail_tree_.size() > 0 ? std::optional(tail_tree_.root()) : std::nullopt);
+}
+
+bool Journal::contradicts(const EarlierJournal& earlier) const {
+  if (earlier.size > size()) return true;
+  if (earlier.size >= tail_start()) {
+    const u64 in_tail = earlier.size - tail_start();
+    return pages_.root(in_tail > 0 ? std::optional(tail_tree_.root(in_tail)) : std::nullopt) != earlier.root;
+  }
+  return std::ranges::any_of(earlier.sealed, [&](const TreeNode& node) {
+    return pages_.has(node.id) &&
+           pages_.page(node.id.level)->leaf(pages_.shape().index_in_parent(node.id)) != node.root;
+  });
+}
+
+ByteView Journal::entry(Position position) const {
+  KEELHOLD_ASSERT(position >= tail_start() && position < size());
+  const u64 index = position - tail_start();
+  return tail_entries().subspan(offsets_[index], offsets_[index + 1] - offsets_[index]);
 }
 
 void Journal::share_into(Snapshot& snapshot) {
   roots_.share_into(snapshot);
-  tail_.share_into(snapshot);
+  snapshot.insert(snapshot.end(), full_pages_.begin(), full_pages_.end());
+  const ByteView rest = tail_entries().subspan(full_pages_.size() * tail_page_bytes);
+  if (!rest.empty()) snapshot.push_back(std::make_shared<const Bytes>(rest.begin(), rest.end()));
+}
+
+void Journal::fill_pages() {
+  while (full_pages_.size() < tail_entries_.size() / tail_page_bytes) {
+    const ByteView page = tail_entries().subspan(full_pages_.size() * tail_page_bytes, tail_page_bytes);
+    full_pages_.push_back(std::make_shared<const Bytes>(page.begin(), page.end()));
+  }
 }
 
 void Journal::copy_roots() {
@@ -81,20 +120,21 @@ void Journal::copy_roots() {
 }
 
 void Journal::start_tail() {
-  tail_ = {};
+  full_pages_.clear();
+  offsets_.assign(1, 0);
   tail_entries_ = Bytes();
-  tail_entries_.reserve(segment_entries_ * JournalEntry::encoded_bytes);
+  tail_entries_.reserve(segment_entries_ * expected_entry_bytes);
   tail_tree_ = {};
   tail_tree_.reserve(segment_entries_);
 }
 
 void Journal::seal() {
-  hash_appended();
   const Digest root = tail_tree_.root();
   sealed_.push_back({.number = sealed(),
                      .root = root,
                      .entries = std::make_shared<const Bytes>(std::move(tail_entries_)),
-                     .tree = std::make_shared<const MerkleTree>(std::move(tail_tree_))});
+                     .tree = std::make_shared<const MerkleTree>(std::move(tail_tree_)),
+                     .offsets = std::move(offsets_)});
   sealed_.back().closed = pages_.add(root);
   copy_roots();
   start_tail();

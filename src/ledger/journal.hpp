@@ -2,6 +2,7 @@
 
 #include "ledger/open_pages.hpp"
 #include "ledger/paged_table.hpp"
+#include "protocol/entry_format.hpp"
 #include "protocol/journal_entry.hpp"
 
 namespace keelhold {
@@ -13,10 +14,15 @@ struct SealedSegment {
   // That tree, from whoever sealed the segment, so that it need not be hashed again.
   std::shared_ptr<const MerkleTree> tree;
   std::vector<ClosedPage> closed;  // the pages that it has filled, if it comes from a Journal
+  std::vector<u32> offsets;        // likewise: where each entry starts, and where the last ends
 };
 
-// digest_of() the entry that has this encoding.
-Digest leaf_of(ByteView encoded_entry);
+// What a journal once was.
+struct EarlierJournal {
+  u64 size = 0;
+  Digest root{};
+  std::vector<TreeNode> sealed;  // any of the nodes over its sealed segments
+};
 
 // The tree over whole entries' encodings, back to back.
 MerkleTree tree_of(ByteView encoded_entries);
@@ -30,16 +36,15 @@ class Journal {
   // Of `size` entries. Takes its pages from the front of `unread`. Both are untrusted.
   static Expected<Journal> restore(u64 segment_entries, u64 size, UnreadPages& unread);
 
-  // Seals the tail as soon as it is full.
-  Position append(const JournalEntry& entry);
-  // The same in two steps. Hashing waits for every earlier write to reach the cache, so it is much quicker
-  // for a run of entries than between them. Until then, root() and tail_tree() must not be asked for.
-  Position append_unhashed(const JournalEntry& entry);
-  void hash_appended();
+  // Whole entries of either format, back to back. Seals the tail whenever it is full.
+  void append(ByteView entries);
 
-  u64 size() const { return tail_start() + tail_.size(); }
+  u64 size() const { return tail_start() + tail_tree_.size(); }
   // Of the Merkle tree over all entries.
   Digest root() const;
+  // It cannot have grown from `earlier`. False proves nothing, since only the tail and the open pages are
+  // here to compare.
+  bool contradicts(const EarlierJournal& earlier) const;
 
   const OpenPages& pages() const { return pages_; }
   SegmentNumber sealed() const { return pages_.sealed(); }
@@ -50,28 +55,27 @@ class Journal {
   const MerkleTree& tail_tree() const { return tail_tree_; }
   ByteView tail_entries() const { return tail_entries_; }
 
-  // For positions in the tail.
-  JournalEntry entry(Position position) const { return tail_[position - tail_start()]; }
+  // For positions in the tail. Valid until the next append().
+  ByteView entry(Position position) const;
 
   // The segments sealed since the last call. From here on they are the caller's to keep.
   std::vector<SealedSegment> take_sealed() { return std::exchange(sealed_, {}); }
 
-  std::size_t page_count() const { return roots_.page_count() + tail_.page_count(); }
   void share_into(Snapshot& snapshot);
 
  private:
-  using Entries = PagedTable<JournalEntry, JournalEntry::encoded_bytes>;
-
   void copy_roots();
   void start_tail();
+  void fill_pages();
   void seal();
 
   u64 segment_entries_;
   OpenPages pages_;
   PagedTable<Digest> roots_;  // of those, for snapshots
   // The tail is held twice, in pages and in one piece, so that neither a snapshot nor sealing copies it.
-  Entries tail_;
+  std::vector<SharedBytes> full_pages_;
   Bytes tail_entries_;
+  std::vector<u32> offsets_;  // where each entry of the tail starts, and where the last ends
   MerkleTree tail_tree_;
   std::vector<SealedSegment> sealed_;
 };

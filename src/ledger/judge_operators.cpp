@@ -36,8 +36,13 @@ class ActionJudge {
     return concerns(state_.owner_of(action.account).id);
   }
 
-  bool operator()(const AdmitGateway& action) {
+  bool operator()(const ReadmitGateway& action) { return (*this)(action.admission, action.stop); }
+
+  bool operator()(const AdmitGateway& action, Position stop = no_position) {
     entry_.tail = tail::Admission{action.gateway, action.institution, action.key};
+    entry_.amount = stop + 1;  // 0 for none
+    if (stop != (action.gateway < books() ? state_.books()[action.gateway].last_stop : no_position))
+      return false;
     if (action.gateway > books() || action.gateway >= limits::gateways) return false;
     // A gateway may read its book, so it must never pass to another member.
     if (action.gateway < books() && member_of(action.gateway) != action.institution) return false;
@@ -67,7 +72,7 @@ class ActionJudge {
   bool operator()(const ResumeMember& action) {
     entry_.tail = tail::Resumption{action.member, action.suspension};
     const MemberRow* member = state_.find_member(action.member);
-    if (member == nullptr || !member->is_suspended() || member->suspension != action.suspension) return false;
+    if (member == nullptr || member->suspension != action.suspension) return false;
     return concerns(action.member);
   }
 

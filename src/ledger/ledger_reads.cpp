@@ -41,7 +41,9 @@ ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadBook& r
   if (read.book >= state.books().size()) return DeclinedRead{Verdict::invalid};
   if (!may_use_book(state, asker, read.book)) return DeclinedRead{Verdict::forbidden};
   const BookRow book = state.books()[read.book];
-  return BookReading{book.last_id, book.dropped_to, book.format1, state.counters().format1_ended};
+  return BookReading{book.last_id,    book.dropped_to,
+                     book.format1,    state.counters().format1_ended,
+                     book.admissions, state.counters().block_set_back_from};
 }
 
 ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadWindow& read) {
@@ -83,7 +85,17 @@ std::optional<MemberReading> report_on(const LedgerState& state, const ShowMembe
 std::optional<GatewayReport> report_on(const LedgerState& state, const ShowGateway& query) {
   if (query.gateway >= state.books().size()) return std::nullopt;
   const BookRow book = state.books()[query.gateway];
-  return GatewayReport{state.members()[book.member].id, book.key, book.revoked, book.admissions};
+  return GatewayReport{state.members()[book.member].id,
+                       book.key,
+                       book.revoked,
+                       book.admissions,
+                       book.last_stop,
+                       query.gateway};
+}
+
+std::optional<GatewayReport> report_on(const LedgerState& state, const FindKey& query) {
+  const auto gateway = state.find_key(query);
+  return gateway ? report_on(state, ShowGateway{*gateway}) : std::nullopt;
 }
 
 bool may_use_book(const LedgerState& state, MemberIndex member, BookId book) {

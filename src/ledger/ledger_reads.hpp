@@ -13,6 +13,7 @@ ReadResult answer_read(const LedgerState& state, MemberIndex asker, const Ledger
 std::optional<WindowReport> report_on(const LedgerState& state, const ShowWindow& query);
 std::optional<MemberReading> report_on(const LedgerState& state, const ShowMember& query);
 std::optional<GatewayReport> report_on(const LedgerState& state, const ShowGateway& query);
+std::optional<GatewayReport> report_on(const LedgerState& state, const FindKey& query);
 
 // The member may pay in the book, and read it.
 bool may_use_book(const LedgerState& state, MemberIndex member, BookId book);

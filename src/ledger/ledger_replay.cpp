@@ -1,6 +1,7 @@
 #include "ledger/ledger_replay.hpp"
 
 #include "ledger/ledger_reads.hpp"
+#include "protocol/recorded_action.hpp"
 
 namespace keelhold {
 
@@ -12,10 +13,11 @@ Expected<> LedgerReplay::add(ByteView entry) {
     const auto decoded = decode_entry(entry);
     KEELHOLD_TRY(decoded);
     const bool may_go_back = decoded->type() == EntryType::set_time && decoded->verdict == Verdict::ok;
-    if (!is_date(decoded->time) || (decoded->time < counters.last_time && !may_go_back)) {
+    const Time block_time = may_go_back ? Time{Duration(decoded->amount)} : decoded->time;
+    if (!is_date(decoded->time) || !is_date(block_time) || block_time < counters.last_time) {
       return failure("an entry has an impossible time");
     }
-    writer_.stamp(decoded->time, decoded->seed);
+    writer_.stamp(block_time, decoded->seed);
     if (!redo(*decoded))
       return failure("nothing could have written this {} entry", to_string(decoded->type()));
   }
@@ -65,32 +67,16 @@ bool LedgerReplay::redo(const Entry& entry) {
     case EntryType::revocation:
       return redo_revocation(entry);
     case EntryType::opening:
-      return redo_numbered(OpenAccounts{std::get<tail::Opening>(entry.tail).member,
-                                        static_cast<u32>(entry.amount), entry.reference});
     case EntryType::funding:
-      return redo_numbered(FundAccount{entry.credit, entry.amount, entry.reference});
     case EntryType::defunding:
-      return redo_numbered(DefundAccount{entry.debit, entry.amount, entry.reference});
-    case EntryType::admission: {
-      const auto& admission = std::get<tail::Admission>(entry.tail);
-      return redo_numbered(AdmitGateway{admission.gateway, admission.member, admission.key});
-    }
+    case EntryType::admission:
     case EntryType::member_added:
-      return redo_numbered(AddMember{std::get<tail::MemberAdded>(entry.tail).member});
-    case EntryType::limits: {
-      const auto& change = std::get<tail::Limits>(entry.tail);
-      return redo_numbered(SetLimits{change.member, change.changes});
-    }
-    case EntryType::resumption: {
-      const auto& resumption = std::get<tail::Resumption>(entry.tail);
-      return redo_numbered(ResumeMember{resumption.member, resumption.suspension});
-    }
+    case EntryType::limits:
+    case EntryType::resumption:
     case EntryType::window_settled:
-      return redo_numbered(SettleWindow{std::get<tail::WindowSettled>(entry.tail).window, entry.reference});
     case EntryType::set_time:
-      return redo_numbered(SetTime{std::get<tail::SetTime>(entry.tail).not_before});
     case EntryType::version:
-      return redo_numbered(RaiseVersion{std::get<tail::Version>(entry.tail).version});
+      if (const auto action = recorded_action(entry)) return redo_numbered(*action, entry.time);
   }
   return false;
 }
@@ -124,7 +110,7 @@ bool LedgerReplay::redo_void_ids(const Entry& entry) {
 
 bool LedgerReplay::redo_revocation(const Entry& entry) {
   const GatewayId gateway = std::get<tail::Revocation>(entry.tail).gateway;
-  if (entry.first.id != 0) return redo_numbered(RevokeGateway{gateway});
+  if (entry.first.id != 0) return redo_numbered(RevokeGateway{gateway}, entry.time);
   const auto report = report_on(writer_.state(), ShowGateway{gateway});
   return report && writer_.write_stop(StopGateway{gateway, report->admissions}) == Disposition::executed;
 }
@@ -135,8 +121,8 @@ bool LedgerReplay::redo_suspension(const Entry& entry) {
          writer_.write_stop(SuspendMember{member->id, member->resumptions}) == Disposition::executed;
 }
 
-bool LedgerReplay::redo_numbered(const NumberedAction& action) {
-  writer_.write_numbered(action, writer_.time());
+bool LedgerReplay::redo_numbered(const NumberedAction& action, Time agreed) {
+  writer_.write_numbered(action, agreed);
   return true;
 }
 

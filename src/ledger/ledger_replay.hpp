@@ -25,7 +25,7 @@ class LedgerReplay {
   bool redo_void_ids(const Entry& entry);
   bool redo_revocation(const Entry& entry);
   bool redo_suspension(const Entry& entry);
-  bool redo_numbered(const NumberedAction& action);
+  bool redo_numbered(const NumberedAction& action, Time agreed);
 
   EntryWriter writer_;
   Bytes given_;               // since the last boundary

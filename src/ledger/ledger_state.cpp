@@ -72,6 +72,14 @@ std::optional<AdmittedGateway> LedgerState::gateway(GatewayId gateway) const {
   return AdmittedGateway{.institution = members_[row.member].id, .key = row.key};
 }
 
+std::optional<GatewayId> LedgerState::find_key(const FindKey& query) const {
+  for (auto holder = key_holders_.lower_bound({query.key, 0});
+       holder != key_holders_.end() && holder->first.first == query.key; ++holder) {
+    if (members_[holder->first.second].id != query.other_than) return holder->second;
+  }
+  return std::nullopt;
+}
+
 std::optional<ReturnRow> LedgerState::lapsed_return(MemberIndex member, Time now, std::size_t skip) const {
   const auto row = returns_.lowest(member, skip);
   return row && row->has_lapsed(now) ? row : std::nullopt;
@@ -93,6 +101,13 @@ void LedgerState::add_book(const BookRow& row) {
   BookId& first_book = members_[row.member].first_book;
   first_book = std::min(first_book, static_cast<BookId>(books_.size()));
   books_.push_back(row);
+  index_key(row.key, static_cast<GatewayId>(books_.size() - 1));
+}
+
+// The order of the calls must not matter, or a restored replica would answer otherwise than the rest.
+void LedgerState::index_key(const PublicKey& key, GatewayId gateway) {
+  GatewayId& lowest = key_holders_.try_emplace({key, books_[gateway].member}, gateway).first->second;
+  lowest = std::min(lowest, gateway);
 }
 
 }  // namespace keelhold

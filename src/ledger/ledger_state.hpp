@@ -1,11 +1,13 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "ledger/call_ring.hpp"
 #include "ledger/format1_state.hpp"
 #include "ledger/indexed_table.hpp"
 #include "protocol/entry.hpp"
+#include "protocol/operator_command.hpp"
 
 namespace keelhold {
 
@@ -22,6 +24,10 @@ struct LedgerCounters {
   Position set_back_at = 0;
   Time set_back_from;
   Time format1_ended;
+  // As `set_back_from`, but blocks with no entry count too, since gateways have seen their times.
+  Time block_set_back_from;
+  // A recovery has made ids leap. It may have lost whole books too, so a new book's ids leap as well.
+  bool has_lost_ids = false;
 };
 
 // Accounts, members, books, holds, returns and windows: a pure function of the entries applied. It decides
@@ -43,10 +49,8 @@ class LedgerState {
   // Undoes the last entry, which is an `ok` transfer or hold that did not end its call.
   void take_back(const Entry& entry);
 
-  // Copies no page of a large table: a page is copied when it is next written.
+  // Copies no full page. See PagedTable.
   void share_into(Snapshot& snapshot);
-  // Does this share, from 0 to 1, of the copying that would follow the next snapshot. It changes no result.
-  void copy_ahead(double share);
 
   const LedgerCounters& counters() const { return counters_; }
   const TableOf<AccountRow>& accounts() const { return accounts_; }
@@ -65,6 +69,7 @@ class LedgerState {
   const MemberRow& owner_of(AccountId account) const { return members_[accounts_[account].member]; }
   // Nothing if unknown or revoked.
   std::optional<AdmittedGateway> gateway(GatewayId gateway) const;
+  std::optional<GatewayId> find_key(const FindKey& query) const;
   // The member's lapsed row that a return would drop after `skip` others.
   std::optional<ReturnRow> lapsed_return(MemberIndex member, Time now, std::size_t skip = 0) const;
 
@@ -77,6 +82,8 @@ class LedgerState {
   // False if it is one already.
   bool list_member(const MemberRow& row);
   void add_book(const BookRow& row);
+  void index_key(const PublicKey& key, GatewayId gateway);
+  Expected<> index_keys();
   // What a closed, unsettled window adds to a member's debt is in this row of `nets_`.
   static u64 net_row(MemberIndex member, WindowNumber window) {
     return member * limits::unsettled_windows + window % limits::unsettled_windows;
@@ -95,6 +102,9 @@ class LedgerState {
   boost::unordered_flat_map<MemberId, MemberIndex> member_indexes_;
   PagedTable<Sum> nets_;
   TableOf<BookRow> books_;
+  TableOf<FormerKeyRow> former_keys_;
+  // Over those two tables: the member's lowest gateway that has the key, or had it.
+  std::map<std::pair<PublicKey, MemberIndex>, GatewayId> key_holders_;
   IndexedTable<HoldRow> holds_;
   IndexedTable<ReturnRow> returns_;
   TableOf<WindowRow> windows_;

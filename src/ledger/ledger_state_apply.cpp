@@ -86,6 +86,7 @@ class LedgerState::Applier {
 
   void operator()(const tail::VoidIds& /*tail*/) {
     update(state_.books_, entry_.first.book, [&](BookRow& book) { book.last_id += entry_.amount; });
+    counters_.has_lost_ids = true;
   }
 
   void operator()(const tail::Funding& /*tail*/) {
@@ -99,8 +100,11 @@ class LedgerState::Applier {
   }
 
   void operator()(const tail::Admission& tail) {
-    if (tail.gateway == state_.books_.size()) state_.add_book({.member = first_index()});
+    if (tail.gateway == state_.books_.size()) state_.add_book({.key = tail.key, .member = first_index()});
     update(state_.books_, tail.gateway, [&](BookRow& book) {
+      if (book.key != tail.key) state_.former_keys_.push_back({book.key, tail.gateway});
+      state_.index_key(tail.key, tail.gateway);
+      book.stopped = false;
       book.key = tail.key;
       book.revoked = book.closed = false;
       // Not a count: one that `recover` has lost and the operators repeat must not pass for the same
@@ -110,7 +114,12 @@ class LedgerState::Applier {
   }
 
   void operator()(const tail::Revocation& tail) {
-    update(state_.books_, tail.gateway, [](BookRow& book) { book.revoked = true; });
+    update(state_.books_, tail.gateway, [&](BookRow& book) {
+      book.revoked = true;
+      if (entry_.first.id != 0) return;
+      book.last_stop = position_;
+      book.stopped = true;
+    });
   }
 
   void operator()(const tail::MemberAdded& tail) { state_.add_member(tail.member); }
@@ -153,6 +162,8 @@ class LedgerState::Applier {
 
   void operator()(const tail::SetTime& /*tail*/) {
     ++counters_.era;
+    if (const Time left{Duration(entry_.amount)}; entry_.time < left)
+      counters_.block_set_back_from = std::max(counters_.block_set_back_from, left);
     if (entry_.time >= counters_.last_time) return;
     counters_.set_back_at = position_;
     counters_.set_back_from = std::max(counters_.set_back_from, counters_.last_time);

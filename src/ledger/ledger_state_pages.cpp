@@ -17,6 +17,7 @@ struct Contents {
   u64 closed_windows = 0;
   u64 calls = 0;
   u64 ring_capacity = 0;
+  u64 former_keys = 0;
 };
 
 // Far beyond any real count, and far enough from the end of the range that nothing overflows.
@@ -68,6 +69,8 @@ Expected<LedgerState> LedgerState::restore(UnreadPages& unread, const IndexSeed&
   KEELHOLD_TRY(restore_into(state.windows_, contents->closed_windows, unread));
   KEELHOLD_TRY(
       restore_into(state.ring_, contents->calls, unread, CallRing::Shape{contents->ring_capacity, seed}));
+  KEELHOLD_TRY(restore_into(state.former_keys_, contents->former_keys, unread));
+  KEELHOLD_TRY(state.index_keys());
   KEELHOLD_TRY(state.check_accounts());
   KEELHOLD_TRY(state.check_holds());
   KEELHOLD_TRY(state.check_members());
@@ -84,7 +87,8 @@ void LedgerState::share_into(Snapshot& snapshot) {
                                                                    .returns = returns_.size(),
                                                                    .closed_windows = windows_.size(),
                                                                    .calls = ring_.calls(),
-                                                                   .ring_capacity = ring_.capacity()})));
+                                                                   .ring_capacity = ring_.capacity(),
+                                                                   .former_keys = former_keys_.size()})));
   accounts_.share_into(snapshot);
   TableOf<MemberRow> members;
   for (const MemberRow& row : members_) members.push_back(row);
@@ -95,12 +99,17 @@ void LedgerState::share_into(Snapshot& snapshot) {
   returns_.share_into(snapshot);
   windows_.share_into(snapshot);
   ring_.share_into(snapshot);
+  former_keys_.share_into(snapshot);
 }
 
-// The other tables are written in order, or seldom, so their copying is spread out already.
-void LedgerState::copy_ahead(double share) {
-  accounts_.copy_ahead(share);
-  books_.copy_ahead(share);
+Expected<> LedgerState::index_keys() {
+  for (GatewayId gateway = 0; gateway < books_.size(); ++gateway) index_key(books_[gateway].key, gateway);
+  for (u64 place = 0; place < former_keys_.size(); ++place) {
+    const FormerKeyRow former = former_keys_[place];
+    if (former.gateway >= books_.size()) return failure("a former key has no gateway");
+    index_key(former.key, former.gateway);
+  }
+  return {};
 }
 
 Expected<> LedgerState::check_accounts() const {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "base/codec.hpp"
+#include "protocol/limits.hpp"
 #include "protocol/snapshot.hpp"
 
 namespace keelhold {
@@ -8,19 +11,16 @@ namespace keelhold {
 // The pages of a snapshot that have not been restored yet.
 using UnreadPages = std::span<const SharedBytes>;
 
-// An array of rows, kept in their canonical encoding in copy-on-write pages, so that a snapshot of it is a
-// list of pointers. Every Row encodes to exactly `row_bytes`.
+// An array of rows, kept in their canonical encoding in pages, so that a snapshot of it is a list of
+// pointers. Every Row encodes to exactly `row_bytes`.
 //
-// Random writes would copy nearly every page within moments of a snapshot. So pages can be copied at leisure
-// beforehand: a page's twin takes every write too, and goes to the next snapshot in its place. By default
-// that is done for the first 64 MiB.
-template <class Row, std::size_t row_bytes = sizeof(Row), u64 most_copied_ahead = 16'384>
+// Copying a page at its first write would copy nearly all of them within moments of a snapshot, and hold the
+// table twice. So while a snapshot shares a page, changed rows are kept beside it. They are put in their
+// places once the snapshot has let go of it. See journal/large-state.md.
+template <class Row, std::size_t row_bytes = sizeof(Row)>
 class PagedTable {
  public:
-  PagedTable() = default;
-  // Two tables must never both write one page.
-  PagedTable(PagedTable&&) noexcept = default;
-  PagedTable& operator=(PagedTable&&) noexcept = default;
+  static constexpr u64 rows_per_page = limits::page_bytes / row_bytes;
 
   // Takes the pages of `rows` rows from the front of `unread`. Both are untrusted.
   static Expected<PagedTable> restore(u64 rows, UnreadPages& unread) {
@@ -34,13 +34,12 @@ class PagedTable {
       for (Row row{}; !reader.at_end();) {
         if (!reader.read(row)) return failure("a page holds a malformed row");
       }
-      table.pages_.push_back(page);
-      table.starts_.push_back(page->data());
-      table.is_own_.push_back(false);
-      if (table.pages_.size() <= most_copied_ahead) table.make_own(table.pages_.size() - 1);
+      const bool is_full = count == rows_per_page;
+      table.pages_.emplace_back(is_full ? page : full_copy_of(*page)).is_shared = is_full;
       table.size_ += count;
       unread = unread.subspan(1);
     }
+    table.shared_pages_ = rows / rows_per_page;
     return table;
   }
 
@@ -49,7 +48,7 @@ class PagedTable {
   [[gnu::flatten]] Row operator[](u64 index) const {
     KEELHOLD_ASSERT(index < size_);
     Row row{};
-    const u8* next = address_of(index);
+    const u8* next = pages_[index / rows_per_page].find(offset_of(index));
     const auto take = [&](auto& field) {
       std::memcpy(&field, next, sizeof field);
       next += sizeof field;
@@ -66,113 +65,115 @@ class PagedTable {
   // In a large table, even finding a row misses the cache. Call this some time before prefetch().
   void prefetch_address(u64 index) const {
     if (index >= size_) return;
-    __builtin_prefetch(&starts_[index / rows_per_page]);
-    if (index / rows_per_page < twin_starts_.size()) __builtin_prefetch(&twin_starts_[index / rows_per_page]);
+    __builtin_prefetch(&pages_[index / rows_per_page]);
     __asm__ volatile("");
   }
 
   void prefetch(u64 index) const {
     if (index >= size_) return;
-    __builtin_prefetch(address_of(index));
-    __builtin_prefetch(address_of(index) + row_bytes - 1);
+    const Page& page = pages_[index / rows_per_page];
+    __builtin_prefetch(page.start + offset_of(index));
+    __builtin_prefetch(page.start + offset_of(index) + row_bytes - 1);
+    if (page.changes) __builtin_prefetch(page.changes.get());
     // GCC would otherwise find that this function has no effect, and remove its calls.
     __asm__ volatile("");
   }
 
   void set(u64 index, const Row& row) {
     KEELHOLD_ASSERT(index < size_);
-    const std::size_t page = index / rows_per_page;
-    make_own(page);
-    encode_at(const_cast<u8*>(address_of(index)), row);
-    if (page < twin_starts_.size() && twin_starts_[page] != nullptr) {
-      encode_at(twin_starts_[page] + index % rows_per_page * row_bytes, row);
-    }
+    if (shared_pages_ > 0) sweep();
+    Page& page = pages_[index / rows_per_page];
+    encode_at(page.is_shared ? room_beside(page, offset_of(index)) : page.start + offset_of(index), row);
   }
 
   void push_back(const Row& row) {
-    std::array<u8, row_bytes> encoded;
-    encode_at(encoded.data(), row);
-    push_back_encoded(encoded);
+    if (size_ % rows_per_page == 0) pages_.emplace_back(full_copy_of({}));
+    set(size_++, row);
   }
 
-  void push_back_encoded(std::span<const u8, row_bytes> encoded) {
-    if (size_ % rows_per_page == 0) {
-      pages_.emplace_back();
-      starts_.emplace_back();
-      is_own_.push_back(false);
-    }
-    make_own(pages_.size() - 1);
-    auto& page = const_cast<Bytes&>(*pages_.back());
-    page.insert(page.end(), encoded.begin(), encoded.end());
-    ++size_;
-  }
-
-  // Not for a table that is copied ahead.
   void pop_back() {
-    KEELHOLD_ASSERT(size_ > 0 && twins_.empty());
-    if (--size_ % rows_per_page == 0) {
-      pages_.pop_back();
-      starts_.pop_back();
-      is_own_.pop_back();
-    } else {
-      make_own(pages_.size() - 1);
-      const_cast<Bytes&>(*pages_.back()).resize(size_ % rows_per_page * row_bytes);
-    }
-  }
-
-  std::size_t page_count() const { return pages_.size(); }
-
-  // Gives twins to this share of the pages, from 0 to 1, that could have one. It changes no contents.
-  void copy_ahead(double share) {
-    // Only whole pages, which push_back() leaves alone.
-    const auto most = static_cast<double>(std::min(size_ / rows_per_page, most_copied_ahead));
-    while (twins_.size() < static_cast<std::size_t>(most * share)) {
-      const std::size_t page = twins_.size();
-      // One that is still shared is rarely written.
-      auto twin = is_own_[page] ? std::make_shared<Bytes>(*pages_[page]) : nullptr;
-      twin_starts_.push_back(twin ? twin->data() : nullptr);
-      twins_.push_back(std::move(twin));
-    }
+    KEELHOLD_ASSERT(size_ > 0);
+    make_own(pages_.back());
+    if (--size_ % rows_per_page == 0) pages_.pop_back();
   }
 
   void share_into(Snapshot& snapshot) {
     constexpr std::size_t lookahead = 16;
-    for (std::size_t index = 0; index < pages_.size(); ++index) {
+    const std::size_t full_pages = size_ / rows_per_page;
+    for (std::size_t index = 0; index < full_pages; ++index) {
       // The reference count lies beside the Bytes, and missing it in the cache is most of the cost.
-      if (index + lookahead < pages_.size()) __builtin_prefetch(pages_[index + lookahead].get(), 1);
-      is_own_[index] = index < twins_.size() && twins_[index];
-      snapshot.push_back(is_own_[index] ? std::move(twins_[index]) : pages_[index]);
+      if (index + lookahead < full_pages) __builtin_prefetch(pages_[index + lookahead].bytes.get(), 1);
+      Page& page = pages_[index];
+      if (page.changes) make_own(page);
+      page.is_shared = true;
+      snapshot.push_back(page.bytes);
     }
-    twins_.clear();
-    twin_starts_.clear();
+    shared_pages_ = full_pages;
+    if (full_pages == pages_.size()) return;
+    const u8* rest = pages_.back().start;
+    snapshot.push_back(std::make_shared<const Bytes>(rest, rest + offset_of(size_)));
   }
 
  private:
-  static constexpr u64 rows_per_page = 4 * kib / row_bytes;
+  // With more, a copy of the page is about as small, and quicker.
+  static constexpr std::size_t max_changes = rows_per_page / 4;
 
-  const u8* address_of(u64 index) const {
-    return starts_[index / rows_per_page] + index % rows_per_page * row_bytes;
+  struct Page {
+    explicit Page(SharedBytes full) : start(const_cast<u8*>(full->data())), bytes(std::move(full)) {}
+
+    const u8* find(u32 offset) const { return changes ? find_among_changes(offset) : start + offset; }
+
+    [[gnu::noinline]] const u8* find_among_changes(u32 offset) const {
+      const auto changed = changes->find(offset);
+      return changed != changes->end() ? changed->second.data() : start + offset;
+    }
+
+    using Changes = boost::unordered_flat_map<u32, std::array<u8, row_bytes>>;  // by offset
+
+    u8* start;
+    std::unique_ptr<Changes> changes;  // only while it is shared
+    bool is_shared = false;            // only if all its rows are in use
+    SharedBytes bytes;                 // of a full page, even if it is the last
+  };
+
+  static u32 offset_of(u64 index) { return static_cast<u32>(index % rows_per_page * row_bytes); }
+
+  static SharedBytes full_copy_of(ByteView rows) {
+    auto page = std::make_shared<Bytes>(rows_per_page * row_bytes);
+    std::ranges::copy(rows, page->begin());
+    return page;
   }
 
-  void make_own(std::size_t page) {
-    if (is_own_[page]) return;
-    auto fresh = std::make_shared<Bytes>();
-    fresh->reserve(rows_per_page * row_bytes);  // so that push_back() never moves it
-    if (pages_[page]) fresh->assign(pages_[page]->begin(), pages_[page]->end());
-    starts_[page] = fresh->data();
-    pages_[page] = std::move(fresh);
-    is_own_[page] = true;
+  [[gnu::noinline]] u8* room_beside(Page& page, u32 offset) {
+    if (!page.changes) page.changes = std::make_unique<typename Page::Changes>();
+    if (page.changes->size() < max_changes) return (*page.changes)[offset].data();
+    make_own(page);
+    return page.start + offset;
   }
 
-  std::vector<SharedBytes> pages_;
-  // These two are all that reading or writing a row needs, and are small enough to stay in the cache.
-  std::vector<const u8*> starts_;
-  // Set until a snapshot shares the page. A use count would not do: another thread's dropping its pointer
-  // does not order that thread's reads before our writes.
-  std::vector<bool> is_own_;
-  // Of the first so many pages; null where there is none.
-  std::vector<SharedBytes> twins_;
-  std::vector<u8*> twin_starts_;
+  // Each write looks at one page, so the next snapshot finds next to no changes left.
+  [[gnu::noinline]] void sweep() {
+    if (++swept_ >= pages_.size()) swept_ = 0;
+    Page& page = pages_[swept_];
+    if (page.is_shared && page.bytes.use_count() == 1) make_own(page);
+    if (swept_ + 1 < pages_.size()) __builtin_prefetch(pages_[swept_ + 1].bytes.get());
+  }
+
+  void make_own(Page& page) {
+    if (!page.is_shared) return;
+    const bool is_released = page.bytes.use_count() == 1;
+    const auto changes = std::move(page.changes);
+    // Reading the count does not order another thread's reads before our writes. Dropping a pointer does,
+    // and this drops one even if the page stays.
+    page = Page(is_released ? page.bytes : full_copy_of(*page.bytes));
+    --shared_pages_;
+    if (!changes) return;
+    for (const auto& [offset, row] : *changes) std::ranges::copy(row, page.start + offset);
+  }
+
+  std::vector<Page> pages_;
+  std::size_t shared_pages_ = 0;
+  std::size_t swept_ = 0;
   u64 size_ = 0;
 };
 

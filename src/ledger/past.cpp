@@ -39,48 +39,62 @@ Expected<Past> Past::begin(const Cluster& cluster, const HistoryPlan& plan) {
 }
 
 Past::Past(const Cluster& cluster, const HistoryPlan& plan)
-    : opening_(cluster.genesis().opening),
+    : cluster_(&cluster),
+      opening_(cluster.genesis().opening),
       segment_entries_(cluster.segment_entries()),
       random_state_(plan.seed),
       time_(plan.ends -
             between_groups * static_cast<Duration::rep>(plan.segments * segment_entries_ / group_size)),
-      accounts_(opening_),
+      accounts_(opening_.accounts, {opening_.balance}),
       next_ids_(opening_.gateways, 1) {}
 
-template <class Keep>
-void Past::settle_segment(Keep keep) {
+Bytes Past::next_segment() {
+  Bytes entries(segment_entries_ * JournalEntry::encoded_bytes);
+  auto* next = entries.data();
   std::array<Draft, group_size> group;
   for (u64 settled = 0; settled < segment_entries_; settled += group_size) {
     time_ += between_groups;
     for (Draft& draft : group) invent(draft);
     for (Draft& draft : group) {
-      accounts_.transfer(draft.payer, draft.entry, position_++);
-      keep(draft.entry);
+      settle(draft);
+      encode_at(next, draft.entry);
+      next += JournalEntry::encoded_bytes;
     }
   }
-}
-
-Bytes Past::next_segment() {
-  Bytes entries(segment_entries_ * JournalEntry::encoded_bytes);
-  settle_segment([next = entries.data()](const JournalEntry& entry) mutable {
-    encode_at(next, entry);
-    next += JournalEntry::encoded_bytes;
-  });
   return entries;
-}
-
-void Past::skip_segment() {
-  settle_segment([](const JournalEntry& /*entry*/) {});
 }
 
 Ledger Past::finish(std::span<const PublicKey> gateway_keys, OpenPages pages) && {
   KEELHOLD_ASSERT(pages.sealed() * segment_entries_ == position_);
-  Gateways gateways(opening_, gateway_keys);
-  // No id was skipped, so nothing is void: each id that a floor passes here has its verdict in a segment.
-  for (GatewayId gateway = 0; gateway < opening_.gateways; ++gateway) {
-    gateways.raise_floor(gateway, next_ids_[gateway]);
+  Format1State state = opening_state(opening_, gateway_keys);
+  state.journal_size = position_;
+  state.account = [&](AccountId account) {
+    return Format1Account{accounts_[account].balance, accounts_[account].newest_entry,
+                          static_cast<InstitutionId>(account % opening_.institutions)};
+  };
+  // No id was skipped, so nothing is void.
+  for (GatewayId gateway = 0; gateway < opening_.gateways; ++gateway)
+    state.gateways[gateway].book.last_id = next_ids_[gateway] - 1;
+  auto ledger = Ledger::after(*cluster_, state, Journal(std::move(pages)));
+  KEELHOLD_ASSERT(ledger.has_value());
+  return std::move(*ledger);
+}
+
+void Past::settle(Draft& draft) {
+  JournalEntry& entry = draft.entry;
+  const Position position = position_++;
+  if (std::max(entry.debit, entry.credit) >= accounts_.size() || entry.debit == entry.credit) {
+    entry.outcome = Outcome::invalid;
+  } else if (entry.debit % opening_.institutions != draft.payer) {
+    entry.outcome = Outcome::forbidden;
+  } else if (accounts_[entry.debit].balance < entry.amount) {
+    entry.outcome = Outcome::insufficient_funds;
+  } else {
+    accounts_[entry.debit].balance -= entry.amount;
+    accounts_[entry.credit].balance += entry.amount;
+    entry.previous_of_debit = std::exchange(accounts_[entry.debit].newest_entry, position);
+    entry.previous_of_credit = std::exchange(accounts_[entry.credit].newest_entry, position);
   }
-  return {std::move(accounts_), std::move(gateways), Journal(std::move(pages))};
 }
 
 void Past::invent(Draft& draft) {
@@ -106,11 +120,12 @@ void Past::invent(Draft& draft) {
   } else if (mistake < unknown_accounts + foreign_accounts) {
     ++entry.debit;
   } else if (mistake < unknown_accounts + foreign_accounts + huge_amounts) {
-    entry.amount += accounts_.money() / 2;
+    entry.amount += opening_.accounts * opening_.balance / 2;
   }
   draft.payer = payer;
-  accounts_.prefetch(entry.debit);
-  accounts_.prefetch(entry.credit);
+  for (const AccountId account : {entry.debit, entry.credit}) {
+    if (account < accounts_.size()) __builtin_prefetch(&accounts_[account]);
+  }
 }
 
 // SplitMix64: the standard library's distributions differ between builds.

@@ -63,13 +63,12 @@ InventedEntryCheck::InventedEntryCheck(const Cluster& cluster) : cluster_(cluste
   });
 }
 
-void InventedEntryCheck::add(Position position, const JournalEntry& entry) {
+void InventedEntryCheck::add(Position position, ByteView entry) {
   if (!outcome_ || position >= cluster_.invented_entries()) return;
   const u64 index = position % cluster_.segment_entries();
   if (index == 0) segment_ = past_->next_segment();
-  std::array<u8, JournalEntry::encoded_bytes> encoded{};
-  encode_at(encoded.data(), entry);
-  if (std::ranges::equal(encoded, ByteView(segment_).subspan(index * encoded.size(), encoded.size()))) return;
+  constexpr std::size_t length = JournalEntry::encoded_bytes;
+  if (std::ranges::equal(entry, ByteView(segment_).subspan(index * length, length))) return;
   outcome_ =
       failure("the journal entry at position {} is not the one that the genesis file invents", position);
 }

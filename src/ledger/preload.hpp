@@ -31,7 +31,7 @@ class InventedEntryCheck {
   explicit InventedEntryCheck(const Cluster& cluster);
 
   // Every entry of the journal, in order.
-  void add(Position position, const JournalEntry& entry);
+  void add(Position position, ByteView entry);
   // Names the first that differed.
   const Expected<>& outcome() const { return outcome_; }
 

@@ -10,10 +10,8 @@
 
 namespace keelhold {
 
-// All of a table may be copied ahead, so allow memory for the state twice. With only 64 MiB of 100 million
-// accounts copied, a transfer after a snapshot is several times slower: see journal/executing-format-2.md.
 template <class Row>
-using TableOf = PagedTable<Row, Row::encoded_bytes, ~u64{0}>;
+using TableOf = PagedTable<Row, Row::encoded_bytes>;
 
 // Takes the pages of `rows` rows from the front of `unread`. Both are untrusted.
 template <class Table, class... More>
@@ -63,7 +61,7 @@ struct MemberRow {
 
 // A gateway, and the book of the same number. Revoking the gateway leaves the book to its siblings.
 struct BookRow {
-  static constexpr std::size_t encoded_bytes = 86;
+  static constexpr std::size_t encoded_bytes = 95;
   // Ids leap no further, which leaves one for every entry that there can be. Format 1 let them leap to 2^63.
   static constexpr TransferId max_id = TransferId{3} << 62;
 
@@ -77,6 +75,16 @@ struct BookRow {
   TransferId last_id = 0;
   TransferId dropped_to = 0;  // every call with a higher id is in the ring
   Format1Book format1;
+  Position last_stop = no_position;  // the entry of its latest stop command, even if that has been lifted
+  bool stopped = false;              // it has not been admitted since
+};
+
+// A key that a gateway had before it was given another.
+struct FormerKeyRow {
+  static constexpr std::size_t encoded_bytes = 36;
+
+  PublicKey key{};
+  GatewayId gateway = 0;
 };
 
 struct HoldRow {

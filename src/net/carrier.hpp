@@ -1,6 +1,7 @@
 #pragma once
 
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/allowance.hpp"
 #include "base/codec.hpp"
@@ -23,12 +24,18 @@ struct CarrierRules {
   // If given, empty frames keep an idle connection alive, and one that stays silent this long is closed.
   std::optional<Duration> silence_limit;
   std::optional<ReadingPace> pace;
-  Duration least_turn{};  // see EventLoop
+  // Without one it runs on the logic's, which saves two wake-ups for each message that is answered. Only the
+  // pace then bounds what a connection can make the logic's thread do.
+  bool has_own_thread = true;
+  // Of that thread.
+  Duration least_turn{};  // see EventLoop, for the next two as well
+  Duration slot{};
+  Duration slot_lead{};
   Priority priority = Priority::normal;
 };
 
-// A thread that carries connections for a logic thread. It reads, decodes and writes, and encodes too unless
-// `Outgoing` is SharedBytes. Its public part belongs to the logic thread, where the handlers run as well.
+// Carries connections for a logic thread. It reads, decodes and writes, and encodes too unless `Outgoing` is
+// SharedBytes. Its public part belongs to the logic thread, where the handlers run as well.
 template <class Incoming, class Outgoing>
 class Carrier {
  public:
@@ -48,25 +55,30 @@ class Carrier {
   };
 
   Carrier(std::string name, EventLoop& logic, const CarrierRules& rules, Handlers handlers)
-      : logic_(logic),
-        rules_(rules),
-        handlers_(std::move(handlers)),
-        inbox_(rules.inbox),
-        thread_(std::move(name), rules.priority) {
-    loop().post([this] {
-      loop().set_least_turn(rules_.least_turn);
+      : logic_(logic), rules_(rules), handlers_(std::move(handlers)), inbox_(rules.inbox) {
+    KEELHOLD_ASSERT(rules.has_own_thread || rules.pace);
+    if (rules.has_own_thread) thread_.emplace(std::move(name), rules.priority);
+    on_own_loop([this] {
+      if (thread_) {
+        loop().set_least_turn(rules_.least_turn);
+        loop().set_slots(rules_.slot, rules_.slot_lead);
+      }
       sweep_timer_.emplace(loop(), [this] { sweep(); });
       sweep();
     });
   }
 
-  ~Carrier() { thread_.join(); }
+  ~Carrier() {
+    if (thread_) thread_->join();
+  }
 
   void attach(Id id, Session session, Account account = 0) {
-    loop().post([this, id, account, held = std::make_shared<Session>(std::move(session))] {
+    on_own_loop([this, id, account, held = std::make_shared<Session>(std::move(session))] {
       FrameHandlers handlers{[this, id](ByteView frame) { on_frame(id, frame); },
                              [this, id](const Error& reason) { end(id, reason); }};
       if (rules_.pace) handlers.on_scraps = [this, id](std::size_t count) { on_scraps(id, count); };
+      handlers.on_holding = [this, id] { holders_.insert(id); };
+      holders_.insert(id);
       inherit(
           lines_.try_emplace(id, loop(), std::move(*held), rules_.frames, std::move(handlers)).first->second,
           account);
@@ -74,37 +86,46 @@ class Carrier {
   }
 
   void move_to(Id id, Account account) {
-    loop().post([this, id, account] {
+    on_own_loop([this, id, account] {
       Line* line = find(id);
       if (line == nullptr) return;
       --lines_of_[line->account];
       inherit(*line, account);
+      holders_.insert(id);
     });
   }
 
   // From now on, what the kernel holds for the connection counts too, whatever its account.
   void count_kernel_bytes(Id id) {
-    loop().post([this, id] {
+    on_own_loop([this, id] {
       if (Line* line = find(id)) line->counts_kernel_bytes = true;
+      holders_.insert(id);
     });
   }
 
-  // What the logic sends in one turn crosses to the carrier's thread together.
+  // What the logic sends in one turn is written together.
   void send(Id id, Outgoing message) { enqueue({id, std::move(message)}); }
   void close(Id id) { enqueue({id, std::nullopt}); }
 
   // What has been read already is still delivered.
   void rest(Id id, Time until) {
-    loop().post([this, id, until] {
+    on_own_loop([this, id, until] {
       if (Line* line = find(id)) rest(*line, until);
     });
   }
 
   // Something large has been asked for, so the quicker pace holds until then.
   void await_bulk(Id id, Time until) {
-    loop().post([this, id, until] {
+    on_own_loop([this, id, until] {
       if (Line* line = find(id)) line->bulk_awaited_until = until;
     });
+  }
+
+  // Only for a carrier without a thread of its own. Nothing once the connection has ended.
+  std::optional<LinkObservation> totals(Id id) {
+    KEELHOLD_ASSERT(!thread_);
+    const Line* line = find(id);
+    return line != nullptr ? std::optional(line->connection.totals()) : std::nullopt;
   }
 
  private:
@@ -114,6 +135,11 @@ class Carrier {
   static constexpr std::size_t items_per_round = 64;
   // A longer frame could take milliseconds to decode, so it is not done where other connections would wait.
   static constexpr std::size_t quick_frame_bytes = 64 * kib;
+  // Decoding a batch hashes it twice, at about 3 ns a byte. On the logic's thread, that may take a thirtieth
+  // of the time for each account, which is above a seat's part of the peak. Votes are too short to count.
+  static constexpr std::size_t vote_frame_bytes = 1 * kib;
+  static constexpr std::size_t bytes_decoded_in_place_per_microsecond = 10;
+  static constexpr Duration decoding_burst = 20ms;
   static constexpr std::size_t decoder_threads = 4;
   // What a frame may decode to. The densest long one is a batch of reads, at a little over 8 times its size.
   static constexpr std::size_t memory_per_byte = 10;
@@ -137,7 +163,7 @@ class Carrier {
 
   struct Line {
     Line(EventLoop& loop, Session session, FrameLimits limits, FrameHandlers handlers)
-        : connection(loop, std::move(session), limits, std::move(handlers)) {}
+        : version(session.version), connection(loop, std::move(session), limits, std::move(handlers)) {}
 
     bool is_reading() const { return !held && !rest && undecoded.empty(); }
     void update_reading() { connection.set_reading(is_reading()); }
@@ -148,6 +174,7 @@ class Carrier {
       return bytes;
     }
 
+    codec::Version version;
     Connection connection;
     std::list<SharedBytes> undecoded;  // the first is for a decoder, and the rest keep their place behind it
     bool held = false;                 // by the inbox
@@ -165,6 +192,7 @@ class Carrier {
   struct Decoding {
     std::size_t running = 0;
     std::deque<Id> waiting;
+    Allowance in_place{decoding_burst};
   };
 
   // On the logic's thread.
@@ -176,7 +204,10 @@ class Carrier {
     };
   }
 
+  void on_own_loop(auto task) { thread_ ? loop().post(std::move(task)) : task(); }
+
   void enqueue(Order order) {
+    if (!thread_) return carry_out(order);
     if (outbox_.empty()) logic_.defer(while_alive(&Carrier::hand_over));
     outbox_.push_back(std::move(order));
   }
@@ -194,18 +225,18 @@ class Carrier {
       auto round = inbox_.take_round(items_per_round);
       const bool more = delivery_due_ = !inbox_.empty();
       lock.unlock();
-      for (const Id id : round.released) loop().post([this, id] { release(id); });
+      for (const Id id : round.released) on_own_loop([this, id] { release(id); });
       for (auto& [id, event] : round.items) {
         event ? handlers_.on_message(id, std::move(*event)) : handlers_.on_closed(id, event.error());
       }
       if (!more) return;
     } while (logic_.now() < slice_end);
-    logic_.post(while_alive(&Carrier::deliver));
+    logic_.before_poll(while_alive(&Carrier::deliver));
   }
 
-  // On the carrier's thread.
+  // On the carrier's thread, if it has one.
 
-  EventLoop& loop() { return thread_.loop(); }
+  EventLoop& loop() { return thread_ ? thread_->loop() : logic_; }
 
   Line* find(Id id) {
     const auto found = lines_.find(id);
@@ -216,8 +247,9 @@ class Carrier {
     Line* line = find(order.id);
     if (line == nullptr) return;
     if (!order.message) return remove(order.id);
+    if (!exists_in(*order.message, line->version)) return;
     line->sent_since_sweep = true;
-    if (line->connection.send(frame_of(*order.message))) return;
+    if (line->connection.send(frame_of(*order.message, line->version))) return;
     if (rules_.when_send_queue_is_full == WhenFull::close)
       return end(order.id, {"it does not read what it is sent"});
     if (std::exchange(line->has_overflowed, true) || !handlers_.on_overflow) return;
@@ -226,21 +258,21 @@ class Carrier {
     });
   }
 
-  ByteView frame_of(const Outgoing& message) {
+  ByteView frame_of(const Outgoing& message, codec::Version version) {
     if constexpr (std::is_same_v<Outgoing, SharedBytes>) {
       return *message;
     } else {
       encoded_.clear();
-      append_encoded(encoded_, message);
+      append_encoded(encoded_, message, version);
       return encoded_;
     }
   }
 
-  Decoded decode_frame(ByteView frame) const {
+  Decoded decode_frame(ByteView frame, codec::Version version) const {
     Incoming message;
     const std::size_t allowance =
         std::min(codec::Reader(frame).memory_left(), memory_per_byte * frame.size() + spare_memory);
-    codec::Reader reader(frame, allowance);
+    codec::Reader reader(frame, allowance, version);
     const bool is_well_formed = reader.read(message) && reader.at_end();
     const std::size_t cost = sizeof(Event) + allowance - reader.memory_left();
     if (!is_well_formed) return {failure("it sent a malformed message"), cost};
@@ -254,10 +286,23 @@ class Carrier {
     Line& line = *find(id);
     line.silence = {};
     if (frame.empty() && rules_.silence_limit) return keep_pace(line, 0);
-    if (line.undecoded.empty() && frame.size() <= quick_frame_bytes) return accept(id, decode_frame(frame));
+    if (line.undecoded.empty() && may_decode_in_place(line, frame.size()))
+      return accept(id, decode_frame(frame, line.version));
     line.undecoded.push_back(std::make_shared<const Bytes>(frame.begin(), frame.end()));
+    holders_.insert(id);
     line.update_reading();
     if (line.undecoded.size() == 1) decode_elsewhere(id, line.account);
+  }
+
+  // If so, the account has been charged for it.
+  bool may_decode_in_place(const Line& line, std::size_t bytes) {
+    if (bytes > quick_frame_bytes) return false;
+    if (thread_ || bytes <= vote_frame_bytes) return true;
+    Allowance& allowance = decoding_[line.account].in_place;
+    const Time now = loop().now();
+    if (!allowance.allows(now)) return false;
+    allowance.spend(now, Duration(bytes / bytes_decoded_in_place_per_microsecond));
+    return true;
   }
 
   void keep_pace(Line& line, std::size_t bytes) {
@@ -311,8 +356,10 @@ class Carrier {
       const Line* line = find(id);
       if (line == nullptr) continue;
       ++decoding.running;
-      decoders_.submit([this, id, account, frame = line->undecoded.front()] {
-        loop().post([this, id, account, decoded = decode_frame(*frame)]() mutable {
+      decoders_.submit([this, id, account, frame = line->undecoded.front(), version = line->version] {
+        loop().post([this, id, account, decoded = decode_frame(*frame, version),
+                     alive = std::weak_ptr(alive_)]() mutable {
+          if (alive.expired()) return;
           --decoding_[account].running;
           on_decoded(id, std::move(decoded));
           start_decoders(account);
@@ -329,8 +376,8 @@ class Carrier {
       line->undecoded.pop_front();
       if (line->undecoded.empty()) return line->update_reading();
       const SharedBytes& next = line->undecoded.front();
-      if (next->size() > quick_frame_bytes) return decode_elsewhere(id, line->account);
-      decoded = decode_frame(*next);
+      if (!may_decode_in_place(*line, next->size())) return decode_elsewhere(id, line->account);
+      decoded = decode_frame(*next, line->version);
     }
   }
 
@@ -371,8 +418,20 @@ class Carrier {
     const bool may_go_on = inbox_.push(id, std::move(decoded.event), decoded.cost, account);
     const bool logic_knows = std::exchange(delivery_due_, true);
     lock.unlock();
-    if (!logic_knows) logic_.post(while_alive(&Carrier::deliver));
+    if (logic_knows) {
+      if (untold_ > 0 && ++untold_ == items_per_round) tell_logic();
+    } else if (thread_) {
+      // Or the logic would keep up, and be woken anew for every few messages.
+      untold_ = 1;
+      loop().defer([this] { tell_logic(); });
+    } else {
+      logic_.before_poll(while_alive(&Carrier::deliver));
+    }
     return may_go_on;
+  }
+
+  void tell_logic() {
+    if (std::exchange(untold_, 0) > 0) logic_.post(while_alive(&Carrier::deliver));
   }
 
   void release(Id id) {
@@ -406,12 +465,15 @@ class Carrier {
     };
     std::map<Account, Holdings> accounts;
     std::size_t total = 0;
-    for (const auto& [id, line] : lines_) {
-      std::size_t bytes = line.connection.buffered_bytes() + line.undecoded_bytes();
-      if (line.counts_kernel_bytes || line.account == rules_.open_account)
-        bytes += line.connection.kernel_bytes();
+    for (const Id id : std::exchange(holders_, {})) {
+      const Line* line = find(id);
+      if (line == nullptr) continue;
+      const bool counts_kernel_bytes = line->counts_kernel_bytes || line->account == rules_.open_account;
+      const std::size_t bytes = line->connection.buffered_bytes() + line->undecoded_bytes() +
+                                (counts_kernel_bytes ? line->connection.kernel_bytes() : 0);
+      if (bytes > 0 || counts_kernel_bytes) holders_.insert(id);
       if (bytes == 0) continue;
-      Holdings& holdings = accounts[line.account];
+      Holdings& holdings = accounts[line->account];
       holdings.bytes += bytes;
       holdings.lines.emplace_back(bytes, id);
       total += bytes;
@@ -439,11 +501,14 @@ class Carrier {
   FairInbox<Event> inbox_;
   bool delivery_due_ = false;
 
-  LoopThread thread_;
+  std::optional<LoopThread> thread_;
   std::unordered_map<Id, Line> lines_;
+  // The lines that may hold memory. Looking at all of 10,000 would hold up their thread for 10 ms.
+  std::unordered_set<Id> holders_;
   std::unordered_map<Account, Time> owed_until_;
   std::unordered_map<Account, int> lines_of_;
   std::unordered_map<Account, Decoding> decoding_;
+  std::size_t untold_ = 0;  // messages in the inbox of which the logic has not heard
   Bytes encoded_;
   std::optional<Timer> sweep_timer_;
   WorkerPool decoders_{"decode", Priority::normal, decoder_threads};

@@ -1,5 +1,7 @@
 #include "net/connection.hpp"
 
+#include "net/congestion.hpp"
+#include "net/link_watch.hpp"
 #include "net/sockets.hpp"
 #include "net/tls.hpp"
 
@@ -57,12 +59,16 @@ struct Connection::State : std::enable_shared_from_this<State> {
   Expected<> receive() {
     KEELHOLD_TRY(deliver(std::exchange(session.early_input, {})));
     const auto step = std::span(scratch().ciphertext).first(std::min(limits.read_step_bytes, read_bytes));
+    bool may_have_more = false;
     for (std::size_t bytes = 0; is_open() && bytes < read_bytes; bytes += step.size()) {
       const auto received = receive_some(session.socket, step);
       KEELHOLD_TRY(received);
       KEELHOLD_TRY(open_records(step.first(*received)));
-      if (*received < step.size() || records_in_this_read + frames_in_this_read >= pieces_read) break;
+      may_have_more = *received == step.size();
+      if (!may_have_more || records_in_this_read + frames_in_this_read >= pieces_read) break;
     }
+    if (may_have_more) loop.note_backlog();
+    if (reader.buffered_bytes() + session.tls->buffered_bytes() > 0) note_holding();
     const std::size_t records = std::exchange(records_in_this_read, 0);
     const std::size_t scraps = records - std::min(records, std::exchange(frames_in_this_read, 0));
     if (scraps > 0 && is_open() && handlers.on_scraps) handlers.on_scraps(scraps);
@@ -114,7 +120,13 @@ struct Connection::State : std::enable_shared_from_this<State> {
       return loop.post([self = shared_from_this(), reason = wrote.error()] { self->end(reason); });
     }
     flush_due = !queued.empty() || !session.tls->output().empty();
-    if (flush_due) watch->await_writable();
+    if (!flush_due) return;
+    watch->await_writable();
+    note_holding();
+  }
+
+  void note_holding() const {
+    if (is_open() && handlers.on_holding) handlers.on_holding();
   }
 
   Expected<> write() {
@@ -124,6 +136,7 @@ struct Connection::State : std::enable_shared_from_this<State> {
       if (output.empty()) break;
       const auto sent = send_some(session.socket, ByteView(output).subspan(written));
       KEELHOLD_TRY(sent);
+      congestion.on_sent(session.socket, *sent);
       written += *sent;
       if (written < output.size()) break;
       output = Bytes();
@@ -149,6 +162,7 @@ struct Connection::State : std::enable_shared_from_this<State> {
   FrameLimits limits;
   FrameHandlers handlers;
   FrameReader reader;
+  CongestionChooser congestion;
   std::optional<Watch> watch;
   bool is_reading = true;
   std::size_t frames_in_this_read = 0;
@@ -189,6 +203,10 @@ std::size_t Connection::partly_read_bytes() const {
 
 std::size_t Connection::kernel_bytes() const {
   return bytes_in_kernel(state_->session.socket);
+}
+
+LinkObservation Connection::totals() const {
+  return tcp_totals(state_->session.socket);
 }
 
 std::size_t Connection::buffered_bytes() const {

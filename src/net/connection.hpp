@@ -3,6 +3,7 @@
 #include "net/frames.hpp"
 #include "net/session.hpp"
 #include "os/event_loop.hpp"
+#include "protocol/observations.hpp"
 
 namespace keelhold {
 
@@ -25,6 +26,8 @@ class Connection {
   std::size_t partly_read_bytes() const;
   // What the kernel holds besides. It costs a system call.
   std::size_t kernel_bytes() const;
+  // So does this: see tcp_totals().
+  LinkObservation totals() const;
 
  private:
   struct State;

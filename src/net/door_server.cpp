@@ -44,7 +44,7 @@ struct DoorServer::State {
   Time next_complaint;
 
   State(LogicLoop& logic_loop, DoorLimits door_limits)
-      : loop(logic_loop), limits(door_limits), handshaker(limits.threads) {
+      : loop(logic_loop), limits(door_limits), handshaker(limits.handshake_threads) {
     const std::size_t descriptors = raise_open_file_limit();
     limits.connections =
         std::min(limits.connections, descriptors - std::min(reserved_descriptors, descriptors / 2));
@@ -59,8 +59,11 @@ struct DoorServer::State {
           }
           drop(caller);
         }};
+    CarrierRules rules = caller_rules;
+    rules.slot = limits.slot;
+    rules.slot_lead = limits.slot / 4;  // to wake, read a slot's requests, and have the logic admit them
     do {
-      carriers.push_back(std::make_unique<CallerCarrier>("door", loop, caller_rules, handlers));
+      carriers.push_back(std::make_unique<CallerCarrier>("door", loop, rules, handlers));
     } while (carriers.size() < limits.threads);
   }
 

@@ -8,9 +8,13 @@ namespace keelhold {
 
 struct DoorLimits {
   std::size_t threads = 2;
+  std::size_t handshake_threads = threads;
   std::size_t connections = 16'000;  // lowered to fit the limit on open files
   std::size_t connections_per_key = 8;
   decltype(Credentials::accepts) accepts;  // anybody, unless given
+  // If the logic cuts batches on slots of this length, busy callers are read once in each, just before the
+  // cut.
+  Duration slot{};
 };
 
 // The network side of a door. Reading, decoding, encoding and writing happen on its own threads.

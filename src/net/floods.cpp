@@ -13,9 +13,9 @@ struct Displacements {
   Time period_began;
   u64 count = 0;
   u64 total = 0;
-  u32 candidate = 0;
+  IpAddress candidate;
   u64 lead = 0;
-  u32 flooder = 0;
+  IpAddress flooder;
   std::optional<Time> flooded_at;
 };
 
@@ -27,7 +27,7 @@ Displacements& displacements() {
 
 }  // namespace
 
-void note_displaced_connection(u32 ip, Time now) {
+void note_displaced_connection(IpAddress ip, Time now) {
   Displacements& all = displacements();
   const std::scoped_lock lock(all.mutex);
   // The clock may have been set back, and connections displaced over hours are no flood.
@@ -49,7 +49,7 @@ DisplacedConnections displaced_connections() {
   return {all.total, all.candidate};
 }
 
-std::optional<u32> flood_source(Time now) {
+std::optional<IpAddress> flood_source(Time now) {
   Displacements& all = displacements();
   const std::scoped_lock lock(all.mutex);
   // Either way, since another thread's reading of the clock may be a little ahead of `now`.
@@ -57,7 +57,7 @@ std::optional<u32> flood_source(Time now) {
   return is_recent ? std::optional(all.flooder) : std::nullopt;
 }
 
-void KnownSources::add(u32 ip) {
+void KnownSources::add(IpAddress ip) {
   const std::scoped_lock lock(mutex_);
   if (!addresses_.insert(ip).second) return;
   oldest_first_.push_back(ip);
@@ -66,7 +66,7 @@ void KnownSources::add(u32 ip) {
   oldest_first_.pop_front();
 }
 
-bool KnownSources::contains(u32 ip) const {
+bool KnownSources::contains(IpAddress ip) const {
   const std::scoped_lock lock(mutex_);
   return addresses_.contains(ip);
 }

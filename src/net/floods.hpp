@@ -5,7 +5,7 @@
 #include <deque>
 #include <mutex>
 #include <optional>
-#include <unordered_set>
+#include <set>
 
 #include "base/time.hpp"
 #include "protocol/genesis.hpp"
@@ -13,30 +13,30 @@
 namespace keelhold {
 
 // A listener has dropped a connection from `ip` to make room.
-void note_displaced_connection(u32 ip, Time now);
+void note_displaced_connection(IpAddress ip, Time now);
 
 struct DisplacedConnections {
   u64 total = 0;        // since the process began
-  u32 main_source = 0;  // of the latest ones
+  IpAddress main_source;  // of the latest ones
 };
 DisplacedConnections displaced_connections();
 
 // While connections are being displaced by the hundred, and for a few seconds after: the address that lost
 // most of them, if any lost a majority, and otherwise one of those that lost some.
-std::optional<u32> flood_source(Time now);
+std::optional<IpAddress> flood_source(Time now);
 
 // Addresses from which a listener expects callers. When it is full it forgets the oldest.
 class KnownSources {
  public:
-  void add(u32 ip);
-  bool contains(u32 ip) const;
+  void add(IpAddress ip);
+  bool contains(IpAddress ip) const;
 
  private:
   static constexpr std::size_t addresses_max = 65'536;
 
   mutable std::mutex mutex_;
-  std::unordered_set<u32> addresses_;
-  std::deque<u32> oldest_first_;
+  std::set<IpAddress> addresses_;
+  std::deque<IpAddress> oldest_first_;
 };
 
 }  // namespace keelhold

@@ -25,6 +25,8 @@ struct FrameHandlers {
   // If given, hears of TLS records that were neither full nor the end of a frame. A Connection sends none.
   // If nobody is there to charge for them, more than a few end the connection.
   std::function<void(std::size_t count)> on_scraps;
+  // If given, hears that a read or a write has left some buffered_bytes().
+  std::function<void()> on_holding;
 };
 
 void append_frame(Bytes& out, ByteView frame);

@@ -28,8 +28,13 @@ Expected<bool> Handshake::advance(ByteView input) {
     if (side_ == Side::dialler) KEELHOLD_TRY(send_proof());
   }
   auto proved = receive_proof();
-  if (proved && *proved && side_ == Side::listener) KEELHOLD_TRY(send_proof());
-  return proved;
+  if (!proved || !*proved) return proved;
+  // First, so that a dialler of another release learns why it is refused.
+  if (side_ == Side::listener) KEELHOLD_TRY(send_proof());
+  const auto version = common_version(credentials_->versions, peer_versions_.value_or(VersionRange{}));
+  KEELHOLD_TRY(version);
+  session_.version = *version;
+  return true;
 }
 
 Bytes Handshake::subject_of(Side signer) const {
@@ -39,8 +44,10 @@ Bytes Handshake::subject_of(Side signer) const {
 // This fails if the other end has left a TLS message unfinished.
 Expected<> Handshake::send_proof() {
   const SigningKey& key = credentials_->key;
+  KeyProof proof{key.public_key(), key.sign(subject_of(side_)), credentials_->hello};
+  if (side_ == Side::dialler || peer_versions_) proof.versions = {credentials_->versions};
   Bytes frame;
-  append_frame(frame, encode(KeyProof{key.public_key(), key.sign(subject_of(side_)), credentials_->hello}));
+  append_frame(frame, encode(proof));
   return session_.tls->encrypt(frame);
 }
 
@@ -71,6 +78,7 @@ Expected<> Handshake::check_proof(ByteView frame) {
     return failure("the other end's key is not accepted");
   }
   session_.peer_key = proof->key;
+  peer_versions_ = proof->versions.value;
   session_.peer_hello = std::move(proof->hello);
   return {};
 }

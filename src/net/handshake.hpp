@@ -6,11 +6,13 @@
 
 namespace keelhold {
 
-// The first frame in each direction.
+// The first frame in each direction. It comes before a version is agreed, so its encoding never changes.
 struct KeyProof {
   PublicKey key{};
   Signature signature{};  // of proof_subject()
   Bytes hello;
+  // A dialler that names none speaks only the first, and is told none.
+  Appended<VersionRange> versions;
 };
 
 // It names the side, so a proof cannot be sent back to its maker. It is never 64 bytes long, so it cannot be
@@ -25,6 +27,7 @@ class Handshake {
             std::shared_ptr<const Credentials> credentials);
 
   // Takes what has arrived, which is nothing at the start. True once the other end has proved its key.
+  // Its output is worth sending after a failure too.
   Expected<bool> advance(ByteView input);
   Bytes take_output() { return std::exchange(session_.tls->output(), {}); }
 
@@ -43,6 +46,7 @@ class Handshake {
   std::shared_ptr<const Credentials> credentials_;
   Session session_;
   std::optional<Digest> binding_;
+  std::optional<VersionRange> peer_versions_;
   FrameReader reader_{sizeof(KeyProof) + Credentials::max_hello_bytes};
   std::size_t input_bytes_ = 0;
 };

@@ -75,12 +75,11 @@ class HandshakeThread::Attempt {
     // Made this late so that dialling an empty host costs no TLS at all.
     if (!handshake_) handshake_.emplace(owner_.context_, side_, credentials_);
     const auto proved = handshake_->advance(input);
-    if (!proved) return finish(tl::unexpected(proved.error()));
     // A whole handshake fits in any socket's buffer.
     const Bytes output = handshake_->take_output();
-    if (!output.empty() && send_some(socket_, output).value_or(0) != output.size()) {
-      return finish(failure("the other end hung up"));
-    }
+    const bool is_sent = output.empty() || send_some(socket_, output).value_or(0) == output.size();
+    if (!proved) return finish(tl::unexpected(proved.error()));
+    if (!is_sent) return finish(failure("the other end hung up"));
     if (!*proved) return;
     watch_.reset();
     Session session = handshake_->take_session();

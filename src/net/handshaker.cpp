@@ -146,7 +146,7 @@ void Listener::log_failures_to(Runtime& log) {
   state_->log = &log;
 }
 
-void Listener::reserve_room_for(u32 ip) {
+void Listener::reserve_room_for(IpAddress ip) {
   state_->known->add(ip);
 }
 

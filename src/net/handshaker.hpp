@@ -55,7 +55,7 @@ class Listener {
 
   const Address& address() const;
   // An expected caller lives at that address, so no flood from strangers may delay connections from there.
-  void reserve_room_for(u32 ip);
+  void reserve_room_for(IpAddress ip);
 
  private:
   struct State;

@@ -14,6 +14,7 @@
 #include "os/disk_files.hpp"
 #include "os/random.hpp"
 #include "os/seal.hpp"
+#include "protocol/link_roles.hpp"
 #include "protocol/verifier.hpp"
 
 namespace keelhold {
@@ -29,12 +30,17 @@ struct Arguments {
   std::filesystem::path genesis;
   std::filesystem::path directory;
   bool is_unused = false;
+  codec::Version agent_version = codec::first_version;
 };
 
 Expected<Arguments> parse_arguments(std::span<char*> words) {
   Arguments arguments;
   for (; words.size() >= 2; words = words.subspan(2)) {
     const std::string_view flag = words[0];
+    if (flag == "--agent-version") {
+      arguments.agent_version = static_cast<codec::Version>(std::atoi(words[1]));
+      continue;
+    }
     if (flag != "--genesis" && flag != "--dir" && flag != "--unused-dir") break;
     arguments.is_unused = arguments.is_unused || flag == "--unused-dir";
     (flag == "--genesis" ? arguments.genesis : arguments.directory) = words[1];
@@ -58,6 +64,8 @@ struct LeasedProcess::State {
   Expected<> start(Role role, const Arguments& arguments, Screen screen) {
     // Before it reads anything that an attacker could have written.
     if (!seal_code()) return system_failure("cannot give up loading code");
+    const auto version = common_version(this_release().versions, {.newest = arguments.agent_version});
+    if (!version) return failure("cannot talk to its agent: {}", version.error().message);
     auto loaded = load_cluster(arguments.genesis);
     KEELHOLD_TRY(loaded);
     cluster = std::move(*loaded);
@@ -68,7 +76,7 @@ struct LeasedProcess::State {
     if (arguments.is_unused && screen != nullptr) KEELHOLD_TRY(screen(*cluster, *files));
 
     const SigningKey key = fresh_key();
-    grant = await_grant(key.public_key());
+    grant = await_grant(key.public_key(), *version);
     KEELHOLD_TRY(check_lease(*cluster, grant.lease, role, key.public_key(), loop.now()));
     identity = Identity{key, grant.lease};
     guard.loop().post([this] { watch_lease(); });
@@ -76,17 +84,21 @@ struct LeasedProcess::State {
     auto opened = Mesh::open(loop, *cluster, *identity, grant.added_hosts);
     KEELHOLD_TRY(opened);
     mesh = std::move(*opened);
+    mesh->shun_senders_of([role](const LeaseTerms& sender, const PeerMessage& message) {
+      return is_out_of_role(sender.role, role, message);
+    });
     return {};
   }
 
-  Grant await_grant(const PublicKey& key) {
+  Grant await_grant(const PublicKey& key, codec::Version version) {
     std::future<Grant> granted = awaited_grant->get_future();
-    guard.loop().post([this, key] {
+    guard.loop().post([this, key, version] {
       channel.emplace(
           guard.loop(), Descriptor(STDIN_FILENO), Descriptor(STDOUT_FILENO),
           [this](const ToProcess& message) { on_control(message); },
           [this](const Error& reason) { loop.exit(0, "exiting: " + reason.message); });
-      channel->send(Born{key});
+      channel->set_version(version);
+      channel->send(Born{key, this_release()});
     });
     return granted.get();
   }
@@ -186,6 +198,8 @@ void LeasedProcess::report(FromProcess report) {
   std::visit(Overloaded{[](Born& /*first message*/) {},
                         [&](auto& routine) { routine.flooded_from = flood_source(state_->loop.now()); }},
              report);
+  if (auto* of_replica = std::get_if<ReplicaReport>(&report))
+    of_replica->observations.links = state_->mesh->observe_links();
   state_->guard.loop().post([this, report = std::move(report)] { state_->channel->send(report); });
 }
 

@@ -39,11 +39,15 @@ class Link {
 
   bool is_up() const { return connection_.has_value(); }
 
-  // False, and the message is lost, if the link is not up or its send queue is full.
-  bool send(const Outgoing& message) { return connection_ && connection_->send(encode(message)); }
+  // False, and the message is lost, if the link is not up, its send queue is full, or its version has no such
+  // message.
+  bool send(const Outgoing& message) {
+    return connection_ && exists_in(message, version_) && connection_->send(encode_for(message, version_));
+  }
 
  private:
   void attach(EventLoop& loop, Session session, FrameLimits limits) {
+    version_ = session.version;
     connection_.emplace(loop, std::move(session), limits,
                         FrameHandlers{[this, limits](ByteView frame) { on_frame(frame, limits); },
                                       [this](const Error& reason) { go_down(reason); }});
@@ -53,8 +57,8 @@ class Link {
   // near.
   void on_frame(ByteView frame, FrameLimits limits) {
     Incoming message{};
-    codec::Reader reader(frame,
-                         std::min(codec::Reader(frame).memory_left(), 4 * limits.frame_bytes + 1 * mib));
+    codec::Reader reader(
+        frame, std::min(codec::Reader(frame).memory_left(), 4 * limits.frame_bytes + 1 * mib), version_);
     if (!reader.read(message) || !reader.at_end()) return go_down({"malformed encoding"});
     if (const auto held = handlers_; held->on_message) held->on_message(std::move(message));
   }
@@ -67,6 +71,7 @@ class Link {
   std::shared_ptr<const Handlers> handlers_;  // shared, so that a handler outlives a link that it destroys
   std::optional<Dial> dial_;
   std::optional<Connection> connection_;
+  codec::Version version_ = codec::first_version;
 };
 
 }  // namespace keelhold

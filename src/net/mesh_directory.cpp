@@ -1,5 +1,7 @@
 #include "net/mesh_directory.hpp"
 
+#include "protocol/limits.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -45,6 +47,7 @@ bool MeshDirectory::is_dialled_by_lower_key(const Lease& lease, bool dialled_her
 MeshDirectory::Admission MeshDirectory::consider(const Lease& lease, bool dialled_here, Time now) {
   if (lease.terms.key == own_.terms.key || now >= link_end(lease)) return {};
   if (!may_link(own_.terms.role, lease.terms.role)) return {};
+  if (is_shunned(lease)) return {};
   Churn& churn = churn_[{lease.terms.seat, lease.terms.role, lane_of(lease.terms)}];
   const bool is_door = lease.terms.role == Role::door;
   if (is_door) {
@@ -93,12 +96,26 @@ void MeshDirectory::on_down(PeerId peer, Time now) {
   Target& target = found->second;
   --target.links;
   if (now - gone.since >= settled_after) target.backoff = first_redial;
-  target.put_off(now);
+  target.put_off(now, min_redial(found->first));
+}
+
+void MeshDirectory::shun(const Lease& lease, Time now) {
+  const Seat seat = lease.terms.seat;
+  std::erase_if(shunned_, [&](const auto& one) { return one.second.expires <= now; });
+  if (shunned_.count(seat) >= shunned_per_seat) shunned_.erase(shunned_.lower_bound(seat));
+  shunned_.emplace(seat, lease.terms);
+  if (const auto target = targets_.find(host_of(lease)); target != targets_.end())
+    target->second.leased_until = now;
+}
+
+bool MeshDirectory::is_shunned(const Lease& lease) const {
+  const auto [first, end] = shunned_.equal_range(lease.terms.seat);
+  return std::any_of(first, end, [&](const auto& one) { return one.second.key == lease.terms.key; });
 }
 
 void MeshDirectory::learn(const Lease& lease) {
   const Host host = host_of(lease);
-  if (host == host_of(own_) || !may_link(own_.terms.role, lease.terms.role)) return;
+  if (host == host_of(own_) || !may_link(own_.terms.role, lease.terms.role) || is_shunned(lease)) return;
   if (!targets_.contains(host)) {
     const auto learned = std::ranges::count_if(targets_, [&](const auto& other) {
       return other.first.first == host.first && other.second.is_learned();
@@ -125,7 +142,8 @@ std::vector<Lease> MeshDirectory::news(const LeaseTerms& listener) const {
 
 std::vector<MeshDirectory::Host> MeshDirectory::take_due_dials(Time now) {
   std::erase_if(targets_, [&](const auto& entry) {
-    return entry.second.is_learned() && entry.second.is_idle() && entry.second.leased_until <= now;
+    return entry.second.is_learned() && entry.second.is_idle() &&
+           std::max(entry.second.leased_until, entry.second.next_dial) <= now;
   });
   std::vector<Host> due;
   for (auto& [host, target] : targets_) {
@@ -139,13 +157,23 @@ std::vector<MeshDirectory::Host> MeshDirectory::take_due_dials(Time now) {
 void MeshDirectory::on_dial_ended(const Host& host, Time now) {
   Target& target = targets_.at(host);
   target.dialling = false;
-  target.put_off(now);
+  target.put_off(now, min_redial(host));
 }
 
-void MeshDirectory::Target::put_off(Time now) {
+// A stolen warden can name any address, and the network guard limits the connections to each. So all seats
+// that claim one address without the genesis file's word are together dialled only as often as one host.
+Duration MeshDirectory::min_redial(const Host& host) const {
+  if (targets_.at(host).in_genesis) return {};
+  int claimants = 0;
+  for (Seat seat = 0; seat < limits::seats; ++seat)
+    claimants += targets_.contains({seat, host.second}) ? 1 : 0;
+  return claimants > 1 ? claimants * longest_redial : Duration{};
+}
+
+void MeshDirectory::Target::put_off(Time now, Duration at_least) {
   backoff =
       std::min(backoff, now < leased_until && !is_vault ? longest_redial : longest_redial_of_empty_host);
-  next_dial = now + backoff;
+  next_dial = now + std::max(backoff, at_least);
   backoff *= 2;
 }
 

@@ -27,6 +27,8 @@ class MeshDirectory {
   static constexpr std::size_t links_per_seat_per_second = 200;
   // Counted apart, so that a hostile door keeps out neither its seat's replica nor another door.
   static constexpr std::size_t links_per_door_slot_per_second = 8;
+  // A stolen warden can lease any number of keys. Beyond these, the seat's earliest is forgotten.
+  static constexpr std::size_t shunned_per_seat = 128;
   // A link goes down this long before its lease ends.
   static constexpr Duration lease_margin = 20ms;
   static constexpr Duration first_redial = 5ms;
@@ -48,6 +50,10 @@ class MeshDirectory {
   Admission consider(const Lease& lease, bool dialled_here, Time now);
   void on_up(PeerId peer, const Lease& lease, bool dialled_here, Time now);
   void on_down(PeerId peer, Time now);
+
+  // For a peer that has proved itself faulty. Until its lease ends it is not admitted, and its host is
+  // dialled only as an empty one is.
+  void shun(const Lease& lease, Time now);
 
   // Takes note of where a genuine, live lease says that its process is.
   void learn(const Lease& lease);
@@ -75,7 +81,7 @@ class MeshDirectory {
 
     bool is_learned() const { return !in_genesis && !is_added; }
     bool is_idle() const { return !dialling && links == 0; }
-    void put_off(Time now);
+    void put_off(Time now, Duration at_least);
   };
 
   struct Churn {
@@ -86,11 +92,14 @@ class MeshDirectory {
 
   static Host host_of(const Lease& lease) { return {lease.terms.seat, lease.terms.addresses.peers}; }
   bool is_dialled_by_lower_key(const Lease& lease, bool dialled_here) const;
+  Duration min_redial(const Host& host) const;
+  bool is_shunned(const Lease& lease) const;
   Admission find_place(const Lease& lease, bool dialled_here) const;
 
   Lease own_;
   std::map<PeerId, Peer> peers_;
   std::map<Host, Target> targets_;
+  std::multimap<Seat, LeaseTerms> shunned_;            // each seat's earliest first
   std::map<std::tuple<Seat, Role, u8>, Churn> churn_;  // by seat, role and lane
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/versioned.hpp"
 #include "net/frames.hpp"
 #include "os/descriptor.hpp"
 #include "os/event_loop.hpp"
@@ -34,7 +35,7 @@ class ControlChannel {
   ControlChannel(EventLoop& loop, Descriptor input, Descriptor output,
                  std::function<void(Incoming)> on_message, std::function<void(const Error&)> on_closed) {
     auto on_frame = [this, on_message = std::move(on_message), on_closed](ByteView frame) {
-      auto message = decode<Incoming>(frame);
+      auto message = decode_for<Incoming>(frame, version_);
       if (message) return on_message(std::move(*message));
       pipes_.reset();
       on_closed(message.error());
@@ -43,9 +44,15 @@ class ControlChannel {
                    FrameHandlers{std::move(on_frame), std::move(on_closed)});
   }
 
-  bool send(const Outgoing& message) { return pipes_ && pipes_->send(encode(message)); }
+  // For all messages from now on, in both directions.
+  void set_version(codec::Version version) { version_ = version; }
+
+  bool send(const Outgoing& message) {
+    return pipes_ && exists_in(message, version_) && pipes_->send(encode_for(message, version_));
+  }
 
  private:
+  codec::Version version_ = codec::first_version;
   std::optional<PipeChannel> pipes_;
 };
 

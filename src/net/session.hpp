@@ -5,6 +5,7 @@
 
 #include "os/descriptor.hpp"
 #include "protocol/genesis.hpp"
+#include "protocol/release.hpp"
 
 namespace keelhold {
 
@@ -43,6 +44,7 @@ struct Credentials {
   // Unless given, the ListenerAt the address that is dialled, or listened on. It is no check on who answers,
   // since a hostile listener can answer to any name.
   std::optional<Callee> callee;
+  VersionRange versions = this_release().versions;
 };
 
 // A TLS 1.3 connection whose other end has proved a key. It may move between threads until it is made into
@@ -56,6 +58,7 @@ struct Session {
   PublicKey peer_key{};
   Bytes peer_hello;
   Address peer_address;
+  codec::Version version = codec::first_version;  // the newest that both ends speak
 
   Descriptor socket;
   std::unique_ptr<Tls> tls;

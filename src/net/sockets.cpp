@@ -6,6 +6,8 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "net/socket_address.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -18,22 +20,14 @@ constexpr int idle_seconds_before_probes = 20;
 constexpr int seconds_between_probes = 5;
 constexpr int unacknowledged_limit_ms = 30'000;
 
-sockaddr_in to_native(const Address& address) {
-  return {.sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.ip)}};
-}
-
-Address from_native(const sockaddr_in& native) {
-  return {ntohl(native.sin_addr.s_addr), ntohs(native.sin_port)};
-}
-
 // An option works in the sandbox only if host/system_call_filter.cpp lists it.
 void set_option(const Descriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
 // Accepted sockets inherit these options from their listener.
-Expected<Descriptor> make_socket() {
-  Descriptor made(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+Expected<Descriptor> make_socket(int family) {
+  Descriptor made(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!made) return system_failure("cannot make a socket");
   // On a dialler too, or the port that it happens to get would be closed to listeners.
   set_option(made, SOL_SOCKET, SO_REUSEADDR, 1);
@@ -60,30 +54,27 @@ bool should_wait() {
 
 Expected<Descriptor> listen_on(const Address& address) {
   const std::string name = to_string(address);
-  auto socket = make_socket();
+  SocketAddress native(address);
+  auto socket = make_socket(native.family());
   KEELHOLD_TRY(socket);
-  const sockaddr_in native = to_native(address);
-  if (bind(socket->get(), reinterpret_cast<const sockaddr*>(&native), sizeof native) != 0 ||
-      listen(socket->get(), listen_backlog) != 0) {
+  if (bind(socket->get(), native.get(), native.size) != 0 || listen(socket->get(), listen_backlog) != 0) {
     return system_failure("cannot listen on", name);
   }
   return socket;
 }
 
 Address local_address(const Descriptor& socket) {
-  sockaddr_in native{};
-  socklen_t size = sizeof native;
-  getsockname(socket.get(), reinterpret_cast<sockaddr*>(&native), &size);
-  return from_native(native);
+  SocketAddress native;
+  getsockname(socket.get(), native.get(), &native.size);
+  return native.address().value_or(Address());
 }
 
 // No bind() first: connect() may then use one local port towards many destinations, so ports don't run out.
 Expected<Descriptor> start_connecting(const Address& address) {
-  auto socket = make_socket();
+  SocketAddress native(address);
+  auto socket = make_socket(native.family());
   KEELHOLD_TRY(socket);
-  const sockaddr_in native = to_native(address);
-  if (connect(socket->get(), reinterpret_cast<const sockaddr*>(&native), sizeof native) != 0 &&
-      errno != EINPROGRESS) {
+  if (connect(socket->get(), native.get(), native.size) != 0 && errno != EINPROGRESS) {
     return system_failure("cannot connect");
   }
   return socket;
@@ -99,13 +90,11 @@ Expected<> connect_result(const Descriptor& socket) {
 }
 
 Expected<std::optional<Descriptor>> accept_from(const Descriptor& listener, Address& peer) {
-  sockaddr_in native{};
-  socklen_t size = sizeof native;
-  Descriptor socket(
-      accept4(listener.get(), reinterpret_cast<sockaddr*>(&native), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  SocketAddress native;
+  Descriptor socket(accept4(listener.get(), native.get(), &native.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket && (should_wait() || errno == ECONNABORTED)) return std::nullopt;
   if (!socket) return system_failure("cannot accept a connection");
-  peer = from_native(native);
+  peer = native.address().value_or(Address());
   return std::optional(std::move(socket));
 }
 

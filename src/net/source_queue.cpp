@@ -7,10 +7,13 @@
 namespace keelhold {
 namespace {
 
-constexpr std::size_t levels = sizeof(u32);
+std::size_t levels_of(IpAddress ip) {
+  return ip.is_v6() ? ip.v6().size() : sizeof(u32);
+}
 
-u8 byte_of(u32 ip, std::size_t level) {
-  return static_cast<u8>(ip >> (8 * (levels - 1 - level)));
+// Those of IPv6 count from 256, so that no network has addresses of both lengths.
+u16 byte_of(IpAddress ip, std::size_t level) {
+  return ip.is_v6() ? 256 + ip.v6()[level] : static_cast<u8>(ip.v4() >> (8 * (sizeof(u32) - 1 - level)));
 }
 
 }  // namespace
@@ -22,8 +25,8 @@ const SourceQueue::Network& SourceQueue::Network::heaviest_part() const {
   return std::ranges::max_element(parts, {}, rank)->second;
 }
 
-bool SourceQueue::Network::erase(u32 ip, std::size_t level, u64 id) {
-  if (level == levels) {
+bool SourceQueue::Network::erase(IpAddress ip, std::size_t level, u64 id) {
+  if (level == levels_of(ip)) {
     if (ids.erase(id) == 0) return false;
   } else {
     const auto part = parts.find(byte_of(ip, level));
@@ -34,9 +37,9 @@ bool SourceQueue::Network::erase(u32 ip, std::size_t level, u64 id) {
   return true;
 }
 
-void SourceQueue::insert(u32 ip, u64 id) {
+void SourceQueue::insert(IpAddress ip, u64 id) {
   Network* network = &root_;
-  for (std::size_t level = 0; level < levels; ++level) {
+  for (std::size_t level = 0; level < levels_of(ip); ++level) {
     ++network->size;
     network = &network->parts.try_emplace(byte_of(ip, level), Network{.first_id = id}).first->second;
   }
@@ -45,20 +48,21 @@ void SourceQueue::insert(u32 ip, u64 id) {
   KEELHOLD_ASSERT(is_new);
 }
 
-bool SourceQueue::erase(u32 ip, u64 id) {
+bool SourceQueue::erase(IpAddress ip, u64 id) {
   return root_.erase(ip, 0, id);
 }
 
 u64 SourceQueue::oldest_of_heaviest() const {
+  KEELHOLD_ASSERT(!empty());
   const Network* network = &root_;
-  for (std::size_t level = 0; level < levels; ++level) network = &network->heaviest_part();
+  while (!network->parts.empty()) network = &network->heaviest_part();
   return *network->ids.begin();
 }
 
 u64 SourceQueue::next_in_turn() {
   KEELHOLD_ASSERT(!empty());
   Network* network = &root_;
-  for (std::size_t level = 0; level < levels; ++level) {
+  while (!network->parts.empty()) {
     auto next = network->parts.upper_bound(network->last_served);
     if (next == network->parts.end()) next = network->parts.begin();
     network->last_served = next->first;
@@ -67,9 +71,9 @@ u64 SourceQueue::next_in_turn() {
   return *network->ids.begin();
 }
 
-bool SourceQueue::is_outweighed(u32 ip) const {
+bool SourceQueue::is_outweighed(IpAddress ip) const {
   const Network* network = &root_;
-  for (std::size_t level = 0; level < levels && network->size > 0; ++level) {
+  for (std::size_t level = 0; level < levels_of(ip) && network->size > 0; ++level) {
     const Network& heaviest = network->heaviest_part();
     const auto own = network->parts.find(byte_of(ip, level));
     if (own == network->parts.end()) return heaviest.size > 1;

@@ -1,6 +1,5 @@
 #include "os/cluster_files.hpp"
 
-#include <arpa/inet.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -57,10 +56,25 @@ Expected<std::string> load_text(const std::filesystem::path& path, std::size_t m
   return std::string(*text);
 }
 
+Expected<> let_everyone_enter(const std::filesystem::path& directory) {
+  constexpr mode_t entering = S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH;
+  struct stat about{};
+  if (stat(directory.c_str(), &about) == 0 &&
+      ((about.st_mode & entering) == entering || chmod(directory.c_str(), about.st_mode | entering) == 0))
+    return {};
+  return system_failure("cannot let other users enter", directory.native());
+}
+
 Expected<> store_file(const std::filesystem::path& path, ByteView bytes, Readers readers,
                       IfExists if_exists) {
+  std::vector<std::filesystem::path> public_folders;
+  for (auto folder = path.parent_path();
+       readers == Readers::everyone && folder.has_relative_path() && access(folder.c_str(), F_OK) != 0;
+       folder = folder.parent_path())
+    public_folders.push_back(folder);
   const auto files = open_disk_files(path.has_parent_path() ? path.parent_path() : ".");
   KEELHOLD_TRY(files);
+  for (const std::filesystem::path& folder : public_folders) KEELHOLD_TRY(let_everyone_enter(folder));
   // A name of its own, so that neither a leftover nor another writer has a say in its bytes or its mode.
   std::string partial = fmt::format("{}{}-XXXXXX", path.native(), partial_suffix);
   const Descriptor made(mkostemp(partial.data(), O_CLOEXEC));
@@ -142,16 +156,18 @@ Expected<> store_key_seeds(const std::filesystem::path& path, std::span<const Ke
 }
 
 Expected<Address> parse_address(std::string_view text) {
-  const std::size_t colon = text.find(':');
+  const std::size_t colon = text.rfind(':');
+  std::string_view host = text.substr(0, colon);
+  const bool has_brackets = host.starts_with('[') && host.ends_with(']');
+  if (has_brackets) host = host.substr(1, host.size() - 2);
+  const auto ip = IpAddress::parse(std::string(host));
   const char* const end = text.data() + text.size();
-  in_addr ip{};
   u16 port = 0;
-  if (colon != std::string_view::npos &&
-      inet_pton(AF_INET, std::string(text.substr(0, colon)).c_str(), &ip) == 1) {
+  if (colon != std::string_view::npos && ip && has_brackets == (host.find(':') != std::string_view::npos)) {
     const auto parsed = std::from_chars(text.data() + colon + 1, end, port);
-    if (parsed.ec == std::errc{} && parsed.ptr == end) return Address{ntohl(ip.s_addr), port};
+    if (parsed.ec == std::errc{} && parsed.ptr == end) return Address{*ip, port};
   }
-  return failure("\"{}\" is not an address like 127.0.0.1:7000", text);
+  return failure("\"{}\" is not an address like 127.0.0.1:7000 or [::1]:7000", text);
 }
 
 }  // namespace keelhold

@@ -15,8 +15,12 @@ Expected<std::string> load_text(const std::filesystem::path& path, std::size_t m
 enum class Readers : u8 { owner, everyone };
 enum class IfExists : u8 { replace, fail };
 
-// Creates missing directories. After a power cut the file holds all of `bytes`, or what it held before.
-// Of writers that race, one wins whole. With IfExists::fail, the others fail.
+// Whatever the umask was when it was made.
+Expected<> let_everyone_enter(const std::filesystem::path& directory);
+
+// Creates missing directories, which the same readers may enter. After a power cut the file holds all of
+// `bytes`, or what it held before. Of writers that race, one wins whole. With IfExists::fail, the others
+// fail.
 Expected<> store_file(const std::filesystem::path& path, ByteView bytes, Readers readers,
                       IfExists if_exists = IfExists::replace);
 
@@ -40,7 +44,7 @@ Expected<SigningKey> load_key(const std::filesystem::path& path, std::size_t ind
 Expected<> store_key_seeds(const std::filesystem::path& path, std::span<const KeySeed> seeds,
                            IfExists if_exists = IfExists::fail);
 
-// "127.0.0.1:7000"
+// "127.0.0.1:7000" or "[::1]:7000"
 Expected<Address> parse_address(std::string_view text);
 
 }  // namespace keelhold

@@ -119,11 +119,11 @@ u64 ConfigTable::size(std::string_view key, u64 otherwise) {
   return node->is_integer() ? number<u64>(key) : accept(key, parse_size(text(key)));
 }
 
-Address ConfigTable::address(std::string_view key) {
-  return accept(key, parse_address(text(key)));
+Address ConfigTable::address(std::string_view key, ParseAddress parse) {
+  return accept(key, parse(text(key)));
 }
 
-std::vector<Address> ConfigTable::addresses(std::string_view key) {
+std::vector<Address> ConfigTable::addresses(std::string_view key, ParseAddress parse) {
   const toml::node* node = table_->find(key);
   std::vector<Address> all;
   if (node == nullptr || !node->is_array()) {
@@ -131,7 +131,7 @@ std::vector<Address> ConfigTable::addresses(std::string_view key) {
     return all;
   }
   for (const toml::node& one : *node->as_array()) {
-    all.push_back(accept(key, parse_address(one.value_or(std::string()))));
+    all.push_back(accept(key, parse(one.value_or(std::string()))));
   }
   return all;
 }

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <limits>
 
-#include "protocol/genesis.hpp"
+#include "os/cluster_files.hpp"
 
 namespace keelhold {
 
@@ -27,8 +27,9 @@ class ConfigTable {
   bool flag(std::string_view key, bool otherwise);
   Duration duration(std::string_view key, Duration otherwise);
   u64 size(std::string_view key, u64 otherwise);
-  Address address(std::string_view key);
-  std::vector<Address> addresses(std::string_view key);
+  using ParseAddress = Expected<Address> (*)(std::string_view);
+  Address address(std::string_view key, ParseAddress parse = parse_address);
+  std::vector<Address> addresses(std::string_view key, ParseAddress parse = parse_address);
   PublicKey public_key(std::string_view key);
   std::vector<PublicKey> public_keys(std::string_view key);
   // Relative to the file's own directory.

@@ -89,19 +89,45 @@ struct EventLoop::State {
 
   // Waits for an event, then handles all that were ready with it, and none that come later.
   void handle_events() {
-    if (least_turn > 0s) std::this_thread::sleep_until(turn_began + least_turn);
-    await_events();
+    if (slot > 0s && await_post_before_look()) {
+      for (const auto& task : take_posted()) task();
+    } else {
+      look();
+    }
+    for (const auto& task : std::exchange(before_poll, {})) task();
+  }
+
+  void look() {
+    if (slot == 0s && least_turn > 0s) std::this_thread::sleep_until(turn_began + least_turn);
+    await_events(before_poll.empty() && set_alarm() && fall_asleep());
     if (least_turn > 0s) turn_began = std::chrono::steady_clock::now();
+    handle_ready();
+  }
+
+  void handle_ready() {
     for (const auto& task : take_posted()) task();
+    const Time began = slot > 0s ? clock.now() : Time{};
     for (const auto& [watch, events] : ready) watch->on_ready(events);
+    if (slot > 0s && !ready.empty())
+      next_look = began + (has_backlog ? least_turn : slot - (began + slot_lead).time_since_epoch() % slot);
     ready.clear();
     fire_timers();
   }
 
-  void await_events() {
-    const bool sleeps = set_alarm() && fall_asleep();
+  bool await_post_before_look() {
+    const Duration left = next_look - clock.now();
+    if (left <= 0s) return false;
+    std::unique_lock lock(mutex);
+    awaits_post = true;
+    const bool has_post = post_came.wait_for(lock, left, [&] { return !posted.empty(); });
+    awaits_post = false;
+    return has_post;
+  }
+
+  void await_events(bool sleeps) {
     std::array<epoll_event, events_per_turn> events;
     const int count = epoll_wait(epoll.get(), events.data(), events.size(), sleeps ? -1 : 0);
+    has_backlog = std::cmp_equal(count, events.size());
     for (const epoll_event& event : std::span(events).first(static_cast<std::size_t>(std::max(count, 0)))) {
       if (event.data.ptr == &alarm) {
         alarm_at = never;
@@ -165,16 +191,23 @@ struct EventLoop::State {
   Time alarm_at = never;
   std::vector<std::pair<std::shared_ptr<Watch::State>, u32>> ready;
   std::vector<std::shared_ptr<Timer::State>> due_timers;
+  Tasks before_poll;
   Tasks deferred;
   bool stopping = false;
   Duration least_turn{};
   std::chrono::steady_clock::time_point turn_began;
+  Duration slot{};
+  Duration slot_lead{};
+  Time next_look;
+  bool has_backlog = false;
 
   // Other threads come in through `posted`. They ring the bell only if the loop sleeps, and after they have
   // let go of the mutex, so that a background thread cannot be descheduled holding it.
   std::mutex mutex;
   Tasks posted;
   bool is_asleep = false;
+  bool awaits_post = false;  // between two looks, when it does not hear the bell
+  std::condition_variable post_came;
   Descriptor bell{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   std::atomic<std::thread::id> runner;
 };
@@ -195,8 +228,37 @@ void EventLoop::run(const std::function<Time()>& poll) {
   state_->runner = std::thread::id();
 }
 
+Time EventLoop::turn(const std::function<Time()>& poll, bool has_events) {
+  if (has_events) state_->await_events(false);
+  state_->handle_ready();
+  for (const auto& task : std::exchange(state_->before_poll, {})) task();
+  const Time wake = poll();
+  state_->run_deferred();
+  if (!state_->before_poll.empty() || !state_->fall_asleep()) return {};
+  return state_->timers.empty() ? wake : std::min(wake, state_->timers.begin()->first);
+}
+
+int EventLoop::descriptor() const {
+  return state_->epoll.get();
+}
+
 void EventLoop::set_least_turn(Duration least) {
   state_->least_turn = least;
+}
+
+void EventLoop::set_slots(Duration length, Duration lead) {
+  state_->slot = length;
+  state_->slot_lead = lead;
+  // What it reads late waits for a whole slot.
+  if (length > 0s) take_short_turns();
+}
+
+void EventLoop::note_backlog() {
+  state_->has_backlog = true;
+}
+
+void EventLoop::before_poll(std::function<void()> task) {
+  state_->before_poll.push_back(std::move(task));
 }
 
 void EventLoop::defer(std::function<void()> task) {
@@ -209,11 +271,14 @@ Time EventLoop::now() {
 
 void EventLoop::post(std::function<void()> task) {
   bool was_asleep = false;
+  bool was_awaited = false;
   {
     const std::lock_guard lock(state_->mutex);
     state_->posted.push_back(std::move(task));
     was_asleep = std::exchange(state_->is_asleep, false);
+    was_awaited = std::exchange(state_->awaits_post, false);
   }
+  if (was_awaited) state_->post_came.notify_one();
   if (was_asleep) eventfd_write(state_->bell.get(), 1);
 }
 

@@ -22,10 +22,25 @@ class EventLoop {
   // The loop may be run again afterwards.
   void run(const std::function<Time()>& poll = {});
 
+  // In place of run(), for a loop that shares a thread: one turn, which never sleeps. The next is due at the
+  // time returned, or when descriptor() is readable, and then `has_events`. The thread may change between
+  // turns.
+  Time turn(const std::function<Time()>& poll, bool has_events);
+  int descriptor() const;
+
   // Turns then begin at least this far apart. For a loop with thousands of connections: waking a thread costs
   // more than a small message does, so a steady stream is better taken in handfuls. A lone event never waits.
   void set_least_turn(Duration least);
 
+  // For a loop whose input is needed only when a slot of the clock begins. Under a steady stream it then
+  // looks at its descriptors and timers once in each slot, `lead` before the next. Posted tasks still run at
+  // once, and a lone event never waits.
+  void set_slots(Duration length, Duration lead);
+  // A handler has left input unread, so the next look comes after the least turn, whatever the slots.
+  void note_backlog();
+
+  // Runs `task` before the next call of poll, once the events that are ready have been handled.
+  void before_poll(std::function<void()> task);
   // Runs `task` at the end of this turn. That is how many sends become one write.
   void defer(std::function<void()> task);
 

@@ -5,9 +5,7 @@
 namespace keelhold {
 
 LogicLoop::LogicLoop(LogSource source, std::size_t compute_threads)
-    : logger_(std::move(source)),
-      compute_("compute", Priority::normal, compute_threads),
-      vote_checkers_("votes", Priority::normal, compute_threads) {}
+    : logger_(std::move(source)), compute_("compute", Priority::normal, compute_threads) {}
 
 u64 LogicLoop::random() {
   if (random_words_left_ == 0) {
@@ -48,7 +46,6 @@ void LogicLoop::halt(const Error& reason) {
 
 WorkerPool& LogicLoop::pool_of(Queue queue) {
   if (queue == Queue::compute) return compute_;
-  if (queue == Queue::votes) return vote_checkers_;
   if (queue == Queue::execute) return executor_;
   if (queue == Queue::log) return log_writer_;
   if (queue == Queue::supply) return suppliers_;

@@ -50,9 +50,8 @@ class LogicLoop final : public EventLoop, public Runtime {
   std::size_t random_words_left_ = 0;
   std::deque<Job> bulk_writes_;  // the first has been started
   WorkerPool compute_;
-  WorkerPool vote_checkers_;
-  WorkerPool log_writer_{"log", Priority::normal, 1};
-  WorkerPool executor_{"execute", Priority::normal, 1};
+  WorkerPool log_writer_{"log", Priority::prompt, 1};
+  WorkerPool executor_{"execute", Priority::prompt, 1};
   WorkerPool suppliers_{"supply", Priority::normal, supply_threads};
   WorkerPool bulk_writer_{"bulk-write", Priority::normal, 1};
   WorkerPool bulk_readers_{"bulk-read", Priority::background, bulk_read_threads};

@@ -1,6 +1,8 @@
 #include "os/threads.hpp"
 
 #include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,8 +12,34 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t max_thread_name = 15;
+// About as long as such a thread works before it sleeps again. Linux's default is 3 ms.
+constexpr u64 short_turn_ns = 300'000;
+
+// The kernel's sched_attr, which Debian 12's C library does not declare.
+struct SchedulingAttributes {
+  static constexpr u64 reset_on_fork = 1;
+
+  u32 size = sizeof(SchedulingAttributes);
+  u32 policy = SCHED_OTHER;
+  u64 flags = reset_on_fork;
+  int niceness = 0;
+  u32 priority = 0;
+  u64 runtime_ns = 0;
+  u64 deadline_ns = 0;
+  u64 period_ns = 0;
+};
+
+int niceness_of(Priority priority) {
+  if (priority == Priority::background) return 10;
+  return priority == Priority::lowered ? 5 : 0;
+}
 
 }  // namespace
+
+void take_short_turns() {
+  const SchedulingAttributes wanted{.niceness = getpriority(PRIO_PROCESS, 0), .runtime_ns = short_turn_ns};
+  syscall(SYS_sched_setattr, 0, &wanted, 0);
+}
 
 std::size_t available_cores() {
   cpu_set_t allowed;
@@ -35,7 +63,8 @@ std::thread start_thread(std::string name, Priority priority, std::function<void
   return std::thread([name = std::move(name), priority, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name.substr(0, max_thread_name).c_str());
     // On Linux each thread has a niceness of its own.
-    std::ignore = nice(static_cast<int>(priority));
+    std::ignore = nice(niceness_of(priority));
+    if (priority == Priority::prompt) take_short_turns();
     body();
   });
 }

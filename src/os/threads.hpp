@@ -13,9 +13,14 @@
 
 namespace keelhold {
 
-// The value is the niceness. On a busy core, `lowered` gets a third of a normal thread's time, and
-// `background` a tenth.
-enum class Priority : u8 { normal = 0, lowered = 5, background = 10 };
+// On a busy core, `lowered` gets a third of a normal thread's time, and `background` a tenth. `prompt` is
+// normal, with take_short_turns().
+enum class Priority : u8 { prompt, normal, lowered, background };
+
+// For a thread that every payment waits for. It gets no more of a core, but when it wakes it need not wait
+// for another thread's turn to end. The threads that it starts do not inherit this. It does nothing before
+// Linux 6.12. See journal/the-ordering-path.md.
+void take_short_turns();
 
 // That this process may run on.
 std::size_t available_cores();

@@ -28,7 +28,10 @@ struct Start {
 struct Kill {};
 
 // Kills what runs in the bay, then empties the disk.
-struct Wipe {};
+struct Wipe {
+  // The warden has seen the ledger fork, so the disk is set aside as if it had a fork notice.
+  bool is_disputed = false;
+};
 
 // An agent ignores an order unless `serial` is above that of the last that it took for the bay.
 struct BayOrder {
@@ -78,14 +81,16 @@ struct HostReport {
   u64 disk_bytes = 0;  // of the file system that holds the bays
   u64 free_disk_bytes = 0;
   Usage agent;
-  std::optional<u32> flooded_from;  // an IPv4 address that floods the agent with connections
-  bool open_network = false;        // its sandboxed processes can reach all that the host can
-  bool refused_address = false;     // one of them has lately tried to connect or listen where it may not
+  std::optional<IpAddress> flooded_from;  // an address that floods the agent with connections
+  bool open_network = false;              // its sandboxed processes can reach all that the host can
+  bool refused_address = false;  // one of them has lately tried to connect or listen where it may not
   // The list of images that is in force on the host, and whether its store holds another that it cannot
   // adopt.
   u64 image_list_version = 0;
   Digest image_list{};
   bool ignores_images = false;
+  bool lacks_bbr = false;  // see check_congestion_control(); loopback loses nothing, so never there
+  Release release;         // the agent's, and so its witness's
 };
 
 // Decides the order of a program's functions and data. Whoever has it and the approved image can make the
@@ -105,6 +110,7 @@ struct ProcessReport {
   std::optional<DoorReport> door;
   Usage usage;
   LayoutSeed layout{};
+  std::optional<Release> release;  // its own word, once it is born
 };
 
 struct BayReport {

@@ -19,13 +19,23 @@ struct Ballot {
   bool operator==(const Ballot&) const = default;
 };
 
-// A prepare vote as a third party can check it.
+// What a proposal signs while its batches are not on the leader's disk. It is no vote.
+struct ProposedBallot {
+  static constexpr std::string_view domain = "keelhold/proposal";
+
+  Ballot ballot;
+};
+
+// A prepare vote or a proposal, as a third party can check it.
 struct SignedBallot {
   Ballot ballot;
   Endorsement endorsement;
+  bool is_vote = true;
+
+  Digest subject() const;
 };
 
-// Proof of misbehaviour: one incarnation prepared two blocks for one place in one view.
+// Proof of misbehaviour: one incarnation proposed or prepared two blocks for one place in one view.
 struct Equivocation {
   SignedBallot first;
   SignedBallot second;

@@ -9,6 +9,9 @@
 
 namespace keelhold {
 
+using Reference = std::array<u8, 16>;
+using Nonce = std::array<u8, 16>;
+
 using MemberId = InstitutionId;
 // A book is one space of idempotency keys and ids. It has a gateway's number, and any gateway of the same
 // member may pay in it.

@@ -2,8 +2,9 @@
 
 // What execution says of a command.
 
+#include "base/hash.hpp"
+#include "base/signature.hpp"
 #include "protocol/clearing.hpp"
-#include "protocol/request.hpp"
 #include "protocol/verdict.hpp"
 
 namespace keelhold {
@@ -98,6 +99,8 @@ struct BookReading {
   TransferId dropped_to = 0;  // the ledger remembers the keys of all ids above this
   Format1Book format1;
   Time format1_ended;
+  u64 admissions = 0;  // of the gateway whose number the book has
+  Time set_back_from;  // the latest time from which operators have set the ledger back
 
   bool operator==(const BookReading&) const = default;
 };
@@ -153,11 +156,13 @@ struct GatewayReport {
   PublicKey key{};
   bool revoked = false;
   u64 admissions = 0;
+  Position last_stop = no_position;  // what an admission must name
+  GatewayId gateway = 0;
 
   bool operator==(const GatewayReport&) const = default;
 };
 
-// For a numbered, a stop or a clerk's command.
+// For a numbered, a stop or a clerk's command. A handover's has only a disposition and a position.
 struct OperatorResult {
   Disposition disposition = Disposition::executed;
   Verdict verdict = Verdict::ok;  // if it was executed

@@ -6,14 +6,19 @@
 #include "base/wait_histogram.hpp"
 #include "protocol/ballot.hpp"
 #include "protocol/history_messages.hpp"
+#include "protocol/ledger_report.hpp"
+#include "protocol/observations.hpp"
+#include "protocol/release.hpp"
 #include "protocol/vault_report.hpp"
 #include "protocol/witness_messages.hpp"
 
 namespace keelhold {
 
-// The process's first message.
+// The process's first message, whose encoding never changes. The agent has named its own newest version in
+// the argument --agent-version, and all that follows is in the newest that both speak.
 struct Born {
   PublicKey key{};
+  Release release;
 };
 
 // The answer to Born, once the warden has signed.
@@ -67,9 +72,10 @@ struct DoorReport {
   // It admits gateways and can get their requests ordered, so its predecessor may be drained.
   bool serving = false;
   u32 callers = 0;
-  std::optional<u32> flooded_from;  // an IPv4 address that floods its listeners with connections
-  StageTotals stages;               // of the requests that it has traced
-  StageTotals slowest_stages;       // see StageCounter
+  std::optional<IpAddress> flooded_from;  // an address that floods its listeners with connections
+  StageTotals stages;                     // of the requests that it has traced
+  StageTotals slowest_stages;             // see StageCounter
+  std::vector<u32> flooders;              // members: see ThrottledMembers
 };
 
 struct DiskReport {
@@ -94,13 +100,16 @@ struct ReplicaReport {
   u32 pieces_total = 0;
   u32 callers = 0;
   u64 view_changes = 0;
+  std::vector<u64> leader_changes;  // by suspicion::Reason
   Duration leader_bound{};
   std::optional<Time> first_vote;
   ArchiveReport archive;
   std::vector<Equivocation> evidence;  // at most one for each seat
   DoorReport door;
-  std::optional<u32> flooded_from;  // an IPv4 address that floods its listeners with connections
+  std::optional<IpAddress> flooded_from;  // an address that floods its listeners with connections
   DiskReport disk;
+  Observations observations;
+  LedgerReport ledger;
 };
 
 // Reports come ten times a second, and at once when a replica's phase changes.

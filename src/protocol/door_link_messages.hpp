@@ -74,7 +74,7 @@ struct ForwardedQuery {
 
 struct QueryReply {
   u64 caller = 0;
-  std::variant<Entries, JournalRun> reply;
+  std::variant<Entries, JournalRun, PageReply> reply;
 };
 
 using DoorLinkMessage = std::variant<BlockResults, RegistryIndex, FetchRegistryPage, RegistryPage,

@@ -21,6 +21,7 @@ struct QueryClaim {
 std::optional<GatewayId> gateway_of(const HistoryQuery& query) {
   if (const auto* walk = std::get_if<WalkAccount>(&query)) return walk->gateway;
   if (const auto* find = std::get_if<FindVerdict>(&query)) return find->gateway;
+  if (const auto* read = std::get_if<ReadPage>(&query)) return read->page.gateway;
   return std::nullopt;
 }
 
@@ -31,11 +32,11 @@ Digest query_digest(HistoryQuery query) {
         kind.signature = {};
       },
       query);
+  if (auto* read = std::get_if<ReadPage>(&query); read != nullptr && read->page.waits) {
+    if (auto* feed = std::get_if<FeedAfter>(&read->page.start))
+      feed->sequence -= feed->sequence % ReadPage::signed_span;
+  }
   return digest_of(QueryClaim{query});
-}
-
-bool is_operator(const Cluster& cluster, const PublicKey& key) {
-  return key == cluster.genesis().clerk || std::ranges::count(cluster.genesis().operators, key) > 0;
 }
 
 bool is_signed_by(const Cluster& cluster, const PublicKey& key, const HistoryQuery& query) {
@@ -45,6 +46,7 @@ bool is_signed_by(const Cluster& cluster, const PublicKey& key, const HistoryQue
 
 FromDoor empty_reply_to(const HistoryQuery& query) {
   if (const auto* read = std::get_if<ReadJournal>(&query)) return JournalRun{read->query, read->start};
+  if (const auto* read = std::get_if<ReadPage>(&query)) return PageReply{read->query};
   return std::visit([](const auto& kind) { return Entries{kind.query}; }, query);
 }
 

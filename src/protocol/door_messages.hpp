@@ -4,7 +4,8 @@
 // verify. The rest is advice, which can cost a door its callers and nothing more.
 
 #include "protocol/ballot.hpp"
-#include "protocol/journal_entry.hpp"
+#include "protocol/feed.hpp"
+#include "protocol/proven_entry.hpp"
 
 namespace keelhold {
 
@@ -30,12 +31,25 @@ struct WalkAccount {
   Signature signature{};
 };
 
-// The entry that decided one of the gateway's own ids.
+// The entry, of either format, that decided an id. Only for a gateway of the book's member.
 struct FindVerdict {
   u64 query = 0;
   GatewayId gateway = 0;
+  BookId book = 0;
   TransferId id = 0;
   u64 journal_size = 0;
+  Signature signature{};
+};
+
+// A page of the gateway's member's format 2 entries, proved against a recent attested header. A query that
+// does not wait is still held for a moment if no attested header covers its first entry yet.
+struct ReadPage {
+  // A waiting query's signature covers its sequence number only to a multiple of this. So a follower's
+  // query_digest() seldom changes, and whoever remembers the last one need not sign or verify again.
+  static constexpr SequenceNumber signed_span = 1024;
+
+  u64 query = 0;
+  PageQuery page;
   Signature signature{};
 };
 
@@ -52,15 +66,13 @@ struct ReadJournal {
 
 // A door passes these on to a replica, which does not take the door's word for who asks. So each is signed by
 // the key that the connection proved.
-using HistoryQuery = std::variant<WalkAccount, FindVerdict, ReadJournal>;
+using HistoryQuery = std::variant<WalkAccount, FindVerdict, ReadJournal, ReadPage>;
 
 // Nothing for an operator's query.
 std::optional<GatewayId> gateway_of(const HistoryQuery& query);
 // What is signed: all but the query's number and its signature. A door that asks again learns nothing that
-// the asker did not ask for.
+// the asker did not ask for, beyond ReadPage::signed_span.
 Digest query_digest(HistoryQuery query);
-// An operator's key or the clerk's: it may read the whole journal, and submit operators' orders.
-bool is_operator(const Cluster& cluster, const PublicKey& key);
 bool is_signed_by(const Cluster& cluster, const PublicKey& key, const HistoryQuery& query);
 
 // From a warden, to a door that still shows endorsements under a replaced warden's leases. Otherwise a thief
@@ -69,7 +81,7 @@ struct ShowWardens {
   SignedWardenList wardens;
 };
 
-using ToDoor = std::variant<Submit, Probe, WalkAccount, FindVerdict, ReadJournal, ShowWardens>;
+using ToDoor = std::variant<Submit, Probe, WalkAccount, FindVerdict, ReadJournal, ShowWardens, ReadPage>;
 
 enum class DoorState : u8 {
   joining,  // not in the roster yet, or catching up
@@ -154,7 +166,13 @@ struct JournalRun {
   MerklePath path;
 };
 
-using FromDoor = std::variant<Greeting, Answer, Refusal, DoorStanding, Entries, JournalRun>;
+// Answers ReadPage.
+struct PageReply {
+  u64 query = 0;
+  EntryPage page;
+};
+
+using FromDoor = std::variant<Greeting, Answer, Refusal, DoorStanding, Entries, JournalRun, PageReply>;
 
 // "Not from here, not now."
 FromDoor empty_reply_to(const HistoryQuery& query);

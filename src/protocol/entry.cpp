@@ -53,34 +53,15 @@ std::string_view to_string(EntryType type) {
 }
 
 bool Entry::moves_money() const {
-  switch (type()) {
-    case EntryType::transfer:
-    case EntryType::capture:
-    case EntryType::return_payment:
-    case EntryType::funding:
-    case EntryType::defunding:
-      return verdict == Verdict::ok;
-    case EntryType::hold:
-    case EntryType::void_hold:
-    case EntryType::expiry:
-    case EntryType::opening:
-    case EntryType::account_state:
-    case EntryType::cancellation:
-    case EntryType::void_ids:
-    case EntryType::admission:
-    case EntryType::revocation:
-    case EntryType::member_added:
-    case EntryType::limits:
-    case EntryType::suspension:
-    case EntryType::resumption:
-    case EntryType::window:
-    case EntryType::window_closed:
-    case EntryType::window_settled:
-    case EntryType::set_time:
-    case EntryType::version:
-      break;
-  }
-  return false;
+  constexpr std::array moving{EntryType::transfer, EntryType::capture, EntryType::return_payment,
+                              EntryType::funding, EntryType::defunding};
+  static_assert(highest(EntryType{}) == EntryType::version, "does the new type move money?");
+  return verdict == Verdict::ok && std::ranges::find(moving, type()) != moving.end();
+}
+
+bool Entry::moves_money_in(AccountId account) const {
+  return moves_money() && ((account == debit && type() != EntryType::funding) ||
+                           (account == credit && type() != EntryType::defunding));
 }
 
 void append_entry(Bytes& out, const Entry& entry) {

@@ -2,6 +2,7 @@
 
 // What a format 2 entry means. docs/auditor/entries.md says which fields each type uses.
 
+#include "base/signature.hpp"
 #include "protocol/entry_format.hpp"
 #include "protocol/verdict.hpp"
 
@@ -207,10 +208,12 @@ struct Entry {
   EntryType type() const { return static_cast<EntryType>(tail.index()); }
   // It changes a balance, and so is on a statement.
   bool moves_money() const;
-  // For an entry on `account`'s statement: the next older one.
+  bool moves_money_in(AccountId account) const;
+  // The next two are for an entry on `account`'s statement.
+  bool is_first_side(AccountId account) const { return account == (first_is_payee ? credit : debit); }
+  // The next older entry there.
   Position previous_of(AccountId account) const {
-    const bool is_first = account == (first_is_payee ? credit : debit);
-    return is_first ? first.previous : second.previous;
+    return is_first_side(account) ? first.previous : second.previous;
   }
 };
 

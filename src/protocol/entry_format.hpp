@@ -7,7 +7,6 @@
 //   format 2   head (62), seed (16), first side (53), second side (16), tail (0 or more)
 
 #include "protocol/key_digest.hpp"
-#include "protocol/request.hpp"
 
 namespace keelhold {
 
@@ -99,6 +98,8 @@ struct BookIds {
   BookId book = 0;
   TransferId first = 0;
   u64 count = 0;
+
+  bool has(BookId wanted, TransferId id) const { return book == wanted && id >= first && id - first < count; }
 };
 
 // Those that the entry uses up: one for a call's operation, several for void ids, and otherwise nothing.

@@ -21,8 +21,8 @@ bool holds(Verifier& verifier, const Equivocation& proof) {
   return first.ballot == same_place && first.ballot.block != second.ballot.block &&
          first.endorsement.seat() == second.endorsement.seat() &&
          accused_by(proof) == second.endorsement.lease.terms.incarnation &&
-         verifier.is_genuine(first.endorsement, digest_of(first.ballot)) &&
-         verifier.is_genuine(second.endorsement, digest_of(second.ballot));
+         verifier.is_genuine(first.endorsement, first.subject()) &&
+         verifier.is_genuine(second.endorsement, second.subject());
 }
 
 }  // namespace

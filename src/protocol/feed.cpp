@@ -15,9 +15,7 @@ bool advance(FeedAfter& place, const PageEntry& entry, MemberId member) {
 bool advance(BookAfter& place, const PageEntry& entry, MemberId member) {
   if (!entry.view.head.is_first(member)) return false;
   const auto ids = ids_used_by(entry.view.head, *entry.view.first_side());
-  const TransferId wanted = place.id + 1;
-  if (!ids || ids->book != place.book || wanted < ids->first || wanted - ids->first >= ids->count)
-    return false;
+  if (!ids || !ids->has(place.book, place.id + 1)) return false;
   place.id = ids->first + ids->count - 1;
   return true;
 }
@@ -55,6 +53,10 @@ std::string to_string(const FeedCursor& cursor) {
                     : fmt::to_string(cursor.sequence);
 }
 
+bool advance(PageStart& place, const PageEntry& entry, MemberId member) {
+  return std::visit([&](auto& kind) { return advance(kind, entry, member); }, place);
+}
+
 Expected<std::vector<PlacedLeaf>> check_page(const EntryPage& page, MemberId member, const PageStart& start) {
   std::vector<PlacedLeaf> leaves;
   leaves.reserve(page.entries.size());
@@ -64,7 +66,7 @@ Expected<std::vector<PlacedLeaf>> check_page(const EntryPage& page, MemberId mem
     if (!leaf || !is_open_to(entry.view, member)) {
       return failure("the entry at position {} is malformed, or not this member's", entry.position);
     }
-    if (!std::visit([&](auto& kind) { return advance(kind, entry, member); }, place)) {
+    if (!advance(place, entry, member)) {
       return failure("the entry at position {} is not the next", entry.position);
     }
     leaves.push_back({entry.position, *leaf});

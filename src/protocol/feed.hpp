@@ -42,13 +42,17 @@ struct EntriesFrom {
 using PageStart = std::variant<FeedAfter, BookAfter, EntriesFrom>;
 
 struct PageQuery {
-  static constexpr std::string_view domain = "keelhold/page-query";
   static constexpr u16 max_entries = 1000;
+  // A waiting query gets an empty page after about this long. Ask again at once.
+  static constexpr Duration max_wait = 2s;
+  // A replica looks this often for a waiting query's news, unless a full page is there at once. So a follower
+  // may ask again as soon as it has a page.
+  static constexpr Duration wait_interval = 100ms;
 
   GatewayId gateway = 0;
   PageStart start;
   u16 count = 0;
-  bool waits = false;  // until there is an entry, if there is none yet
+  bool waits = false;  // until there is an entry, if there is none yet. Only with FeedAfter
 };
 
 struct PageEntry {
@@ -57,11 +61,21 @@ struct PageEntry {
 };
 
 // It may stop short. It never proves that there is no more: only an ordered read does.
+//
+// An empty page means "not from here, not now", unless its header's journal is not empty. It is then the
+// seat's word that the entry at the start is another member's, or of format 1. No proof of that could hide
+// the entry.
 struct EntryPage {
-  std::vector<PageEntry> entries;  // by rising position; empty means "not from here, not now"
+  // It ends with the entry that makes it, or may make it, this long.
+  static constexpr std::size_t full_bytes = 512 * kib;
+
+  std::vector<PageEntry> entries;  // by rising position
   JointProof proof;
   AttestedHeader attested;
 };
+
+// Whether the entry is the member's next at that place. If so, the place moves past it.
+bool advance(PageStart& place, const PageEntry& entry, MemberId member);
 
 // The entries' leaves, if the page has entries, its header's journal holds them, they are the member's, and
 // they follow `start` with none left out. The page is untrusted. Whether its header is attested is for

@@ -26,4 +26,9 @@ bool read_body(const GatewayCommand& command, CommandBody& body) {
          std::ranges::all_of(body.calls, [](const Call& call) { return is_well_formed(call); });
 }
 
+bool may_write(const GatewayCommand& command) {
+  u32 calls = 0;
+  return command.version > newest_ledger_version || !codec::Reader(command.body).read(calls) || calls != 0;
+}
+
 }  // namespace keelhold

@@ -61,4 +61,7 @@ struct GatewayCommand {
 // and it has as many operations as the command says: 1 to limits::operations_per_request.
 bool read_body(const GatewayCommand& command, CommandBody& body);
 
+// False only if the body is known to hold no call, so that the command can write no entry.
+bool may_write(const GatewayCommand& command);
+
 }  // namespace keelhold

@@ -13,11 +13,8 @@ constexpr Duration handover_gap_max = 10s;
 
 }  // namespace
 
-std::string ip_to_string(u32 ip) {
-  return fmt::format("{}.{}.{}.{}", ip >> 24, (ip >> 16) & 255, (ip >> 8) & 255, ip & 255);
-}
-
 std::string to_string(const Address& address) {
+  if (address.ip.is_v6()) return fmt::format("[{}]:{}", ip_to_string(address.ip), address.port);
   return fmt::format("{}:{}", ip_to_string(address.ip), address.port);
 }
 

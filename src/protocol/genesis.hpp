@@ -2,20 +2,21 @@
 
 #include "base/hash.hpp"
 #include "base/ids.hpp"
+#include "base/ip_address.hpp"
 #include "base/signature.hpp"
 #include "base/time.hpp"
+#include "protocol/clearing.hpp"
 #include "protocol/wardens.hpp"
 
 namespace keelhold {
 
 struct Address {
-  u32 ip = 0;  // IPv4, in host byte order
+  IpAddress ip;
   u16 port = 0;
 
   auto operator<=>(const Address&) const = default;
 };
 
-std::string ip_to_string(u32 ip);
 std::string to_string(const Address& address);
 
 // Where a replica, a door or a vault listens when it runs on one host.
@@ -81,11 +82,12 @@ struct LogFlaw {
   enum class Kind : u8 {
     unreadable,  // a read failed, so the bytes may be intact
     damaged,
-    torn,        // the last write is incomplete, as a power cut leaves it
-    forgetful,   // the replica itself had found that it lost votes
-    foreign,     // a log is another seat's or another cluster's
-    unseated,    // none is the log of the incarnation that held the seat at the end
-    unfollowed,  // it holds blocks beyond those that could be followed
+    torn,         // the last write is incomplete, as a power cut leaves it
+    forgetful,    // the replica itself had found that it lost votes
+    foreign,      // a log is another seat's or another cluster's
+    unseated,     // none is the log of the incarnation that held the seat at the end
+    unfollowed,   // it holds blocks beyond those that could be followed
+    unwitnessed,  // it is intact, but too few witnesses were read to show that it was not rolled back
   };
 
   Seat seat = 0;
@@ -94,7 +96,7 @@ struct LogFlaw {
   auto operator<=>(const LogFlaw&) const = default;
 };
 constexpr LogFlaw::Kind highest(LogFlaw::Kind /*kind*/) {
-  return LogFlaw::Kind::unfollowed;
+  return LogFlaw::Kind::unwitnessed;
 }
 
 // Where the ledger of a recovered cluster comes from. The operators who approve its first images sign this
@@ -166,6 +168,9 @@ class Cluster {
   }
   // What the journal holds before the first block: invented, or recovered.
   u64 first_entries() const { return genesis_.descent ? genesis_.descent->journal_size : invented_entries(); }
+  // The capacity of the first state's ring of calls. Only tests set another, so that it soon turns over.
+  u64 remembered_calls() const { return remembered_calls_; }
+  void set_remembered_calls(u64 calls) { remembered_calls_ = calls; }
 
   // Every signature covers the cluster's id and a digest_of(), so it means nothing anywhere else.
   Signature sign(const SigningKey& key, const Digest& subject) const;
@@ -180,6 +185,7 @@ class Cluster {
   Digest id_;
   std::vector<SeatCharter> hosts_;
   SignedWardenList wardens_;
+  u64 remembered_calls_ = limits::remembered_calls;
 };
 
 }  // namespace keelhold

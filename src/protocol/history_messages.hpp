@@ -3,6 +3,7 @@
 // Between replicas and vaults, and among vaults. All that is served is checked against hashes. Entries travel
 // in their own encoding, whatever their format, so each store may compress them as it likes.
 
+#include "protocol/checkpoint_messages.hpp"
 #include "protocol/journal_entry.hpp"
 #include "protocol/stream.hpp"
 #include "protocol/tree_shape.hpp"
@@ -78,7 +79,7 @@ struct FetchChunks {
   u32 count = 0;
 };
 
-// From `first` on. It stops at limits::entries_per_slice entries, or at limits::chunks_reply_bytes.
+// From `first` on. It stops at limits::entries_per_chunks_reply, or at limits::chunks_reply_bytes.
 struct Chunks {
   u64 query = 0;
   u32 first = 0;
@@ -93,13 +94,21 @@ struct ChainFrom {
   u32 count = 0;
 };
 
-// The entry that decides an id of a book, or that has a number in a member's feed.
+// The entry that decides an id of a book, or that has a number in a member's feed. Then up to `count` - 1 of
+// the stream's next.
 struct NumberIn {
   Stream stream;
   u64 number = 0;
+  u32 count = 1;
 };
 
-using Sought = std::variant<ChainFrom, NumberIn>;
+// Up to `count` consecutive entries.
+struct EntriesAt {
+  Position start = 0;
+  u32 count = 0;
+};
+
+using Sought = std::variant<ChainFrom, NumberIn, EntriesAt>;
 
 struct LookUp {
   u64 query = 0;
@@ -121,6 +130,6 @@ struct LookedUp {
 };
 
 using HistoryMessage = std::variant<VaultHoldings, ArchiveHoldings, FetchTop, JournalTop, FetchRoots, Roots,
-                                    FetchChunks, Chunks, LookUp, LookedUp>;
+                                    FetchChunks, Chunks, LookUp, LookedUp, AboutCheckpoint>;
 
 }  // namespace keelhold

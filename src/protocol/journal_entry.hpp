@@ -1,9 +1,30 @@
 #pragma once
 
+// The entries of format 1. Servers only read them: the upgrade and invented history write them.
+
 #include "protocol/request.hpp"
 #include "protocol/result.hpp"
 
 namespace keelhold {
+
+// Its numbers are those of the same Verdicts.
+enum class Outcome : u8 { ok, invalid, forbidden, insufficient_funds };
+constexpr Outcome highest(Outcome /*outcome*/) {
+  return Outcome::insufficient_funds;
+}
+
+constexpr Verdict verdict_of(Outcome outcome) {
+  return static_cast<Verdict>(outcome);
+}
+static_assert(verdict_of(Outcome::insufficient_funds) == Verdict::insufficient_funds);
+
+inline std::string_view to_string(Outcome outcome) {
+  return to_string(verdict_of(outcome));
+}
+
+// A hash that stood for one transfer, its idempotency key, and all that its outbox had taken in before it. It
+// is 0 if the gateway kept no outbox.
+using Origin = u64;
 
 // An operators' order has an entry even if its outcome is `invalid`, and then did nothing.
 enum class EntryKind : u8 {
@@ -90,9 +111,6 @@ struct JournalEntry {
 
   bool operator==(const JournalEntry&) const = default;
 
-  // For an entry of that kind.
-  Transfer transfer() const { return {id, debit, credit, amount, reference, origin}; }
-
   // For an entry on `account`'s statement: the next older one.
   Position previous_of(AccountId account) const {
     return account == credit ? previous_of_credit : previous_of_debit;
@@ -126,16 +144,5 @@ struct JournalEntry {
     return decides_id(kind) && wanted == id;
   }
 };
-
-struct ProvenEntry {
-  Position position = 0;
-  JournalEntry entry;
-  MerklePath path;
-};
-
-inline bool is_included(const ProvenEntry& proven, const BlockHeader& header) {
-  return merkle_root_from(digest_of(proven.entry), proven.position, header.journal_size, proven.path) ==
-         header.journal_root;
-}
 
 }  // namespace keelhold

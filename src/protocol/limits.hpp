@@ -21,14 +21,19 @@ inline constexpr u64 gateways = 1'000'000;
 inline constexpr u64 money = (u64{1} << 63) - 1;
 
 inline constexpr std::size_t operations_per_request = 1024;
-// A transfer's id must be below its gateway's floor plus this.
-inline constexpr u64 id_window = 8192;
+// In quotas, an operation counts as at least this long. Reads are shorter, and as much work.
+inline constexpr std::size_t min_operation_bytes = 56;
+// Of an operator's or the clerk's command.
+inline constexpr std::size_t action_bytes = 256;
 inline constexpr std::size_t entries_per_query = 256;
 // Blocks, or batches, in one message.
 inline constexpr std::size_t parts_per_reply = 256;
-// History travels in slices of 344 KiB, so that a vote never waits long behind one.
-inline constexpr u64 entries_per_slice = 4096;
-// A reply to FetchChunks ends with the chunk that makes it this long.
+// An auditor gets the journal in slices: 147 KiB of plain transfers, and at most 1 MiB.
+inline constexpr u64 entries_per_slice = 1024;
+// A reply to FetchChunks has no more entries than this, so that a vote never waits long behind one. It ends
+// sooner with the chunk that makes it this long. A slice of the longest entries that the rules allow
+// still comes whole.
+inline constexpr u64 entries_per_chunks_reply = 4096;
 inline constexpr std::size_t chunks_reply_bytes = 640 * kib;
 // One for a vault, and one for its successor.
 inline constexpr u16 vault_bays = 2;
@@ -39,12 +44,20 @@ inline constexpr u64 batch_operations = 6000;
 // A lane's credit: how much of it may be unexecuted.
 inline constexpr std::size_t lane_batches = 32;
 inline constexpr std::size_t lane_bytes = 1 * mib;
+// Distant seats and slow disks get more: 20 MB a second, for the four quorum's delays that a batch takes.
+constexpr std::size_t lane_credit(Duration quorum_delay) {
+  return std::clamp(static_cast<std::size_t>(20 * 4 * quorum_delay.count()), lane_bytes, 4 * lane_bytes);
+}
 // How much a replica holds of all of a seat's lanes, besides each lane's next batch. A writer's credit runs
 // from what it has seen executed, which may be ahead of the replica.
 inline constexpr std::size_t seat_batches = 2 * lane_batches;
-inline constexpr std::size_t seat_bytes = 2 * lane_bytes + batch_bytes;
-// A block's part from one seat. Each batch in it was held by f + 1 of the at most 3f + 1 honest replicas.
-inline constexpr std::size_t seat_bytes_per_block = 3 * (seat_bytes + (lanes_per_seat + 1) * batch_bytes);
+constexpr std::size_t seat_credit(Duration quorum_delay) {
+  return 2 * lane_credit(quorum_delay) + batch_bytes;
+}
+inline constexpr std::size_t seat_bytes = seat_credit(0s);
+// A block's part from one seat. Each batch in it was within that bound at some honest replica.
+inline constexpr std::size_t seat_bytes_per_block =
+    seats * (seat_credit(1s) + (lanes_per_seat + 1) * batch_bytes);
 // A replica prepares height h only once it has executed h - pipeline_depth.
 inline constexpr u64 pipeline_depth = 8;
 
@@ -54,7 +67,7 @@ inline constexpr std::size_t result_range_bytes = 256 * kib;
 inline constexpr std::size_t page_bytes = 64 * kib;
 
 inline constexpr std::size_t to_door_bytes = 64 * kib;
-inline constexpr std::size_t from_door_bytes = 1 * mib;
+inline constexpr std::size_t from_door_bytes = 1 * mib + 64 * kib;  // a slice, and its proof
 inline constexpr std::size_t peer_message_bytes = 4 * mib;
 // A link drops what is sent while this much waits. Whatever is lost is asked for again, but a burst that is
 // longer than this would lose its end every time.
@@ -62,10 +75,10 @@ inline constexpr std::size_t peer_queue_bytes = 16 * mib;
 // A reply to FetchContents ends with the batch that makes it this long, even within a block.
 inline constexpr std::size_t contents_reply_bytes = 2 * mib;
 // A supplier reads this many replies at once for one process.
-inline constexpr std::size_t replies_at_once = 2;
+inline constexpr std::size_t replies_at_once = 3;
 // Those replies, or one lane's batches, leave room in the queue for as much again.
 static_assert(2 * replies_at_once * (contents_reply_bytes + batch_bytes) <= peer_queue_bytes);
-static_assert(2 * (seat_bytes + batch_bytes) <= peer_queue_bytes);
+static_assert(2 * (lane_credit(1s) + batch_bytes) <= peer_queue_bytes);
 
 // Catching up must be faster than the cluster can be made to run, so the lanes' ceiling is derived here from
 // the rate of fetching. A byte a microsecond is a megabyte a second.
@@ -74,7 +87,7 @@ static_assert(2 * (seat_bytes + batch_bytes) <= peer_queue_bytes);
 // blocks.
 inline constexpr std::size_t least_block_bytes = contents_reply_bytes / parts_per_reply;
 // A replica asks for this many replies beyond what it has.
-inline constexpr std::size_t replies_ahead = 16;
+inline constexpr std::size_t replies_ahead = 20;
 // A source has this long for a reply, and two round trips.
 inline constexpr Duration least_reply_time = 100ms;
 // The pace at which a link is read while a reply is awaited.
@@ -97,8 +110,8 @@ inline constexpr std::size_t ordered_bytes_per_microsecond =
     fetched_bytes_per_microsecond / 2 - least_block_bytes / 1000;
 // What is fetched must be executed too, so a request counts as at least this long.
 inline constexpr std::size_t least_request_bytes = 384;
-// Six times the peak of 30,000 requests a second.
-static_assert(ordered_bytes_per_microsecond * 1'000'000 >= 6 * 30'000 * least_request_bytes);
+// A national burst of 180,000 requests a second, and half as much again for its own peaks.
+static_assert(ordered_bytes_per_microsecond * 1'000'000 >= 270'000 * least_request_bytes);
 
 // How far a clock, a gateway's too, may be from true time. A clock that is further behind believes an ended
 // lease for that much longer; one that is further ahead refuses live leases early.

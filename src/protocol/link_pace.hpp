@@ -1,6 +1,7 @@
 #pragma once
 
-// How fast the mesh reads its links. The simulator's network goes by the same figures.
+// How fast the mesh reads its links, and which messages take a link's bulk connection. The simulator's
+// network has one connection for both kinds, and reads a replica's at the same pace.
 
 #include "protocol/limits.hpp"
 #include "protocol/links.hpp"
@@ -39,11 +40,37 @@ inline constexpr ReadingPace pace_of_history{.per_frame = 40us, .bytes_per_micro
 inline constexpr ReadingPace pace_of_doors{
     .per_frame = 40us, .bytes_per_microsecond = 160, .is_per_account = true};
 
+// Their bulk connections bring only queries.
+inline constexpr ReadingPace pace_of_queries{
+    .per_frame = 40us, .bytes_per_microsecond = 20, .is_per_account = true};
+
+// A replica's bulk connection. Unasked it brings requests, and short replies such as blocks without batches.
+inline constexpr ReadingPace pace_of_bulk{
+    .per_frame = 80us,
+    .bytes_per_microsecond = 10,
+    .awaited_bytes_per_microsecond = limits::reply_bytes_per_microsecond};
+
+// At a door, for each replica. The results of 400,000 operations a second are a fraction of it.
+inline constexpr ReadingPace pace_of_results{.per_frame = 80us, .bytes_per_microsecond = 160};
+
+// What is fetched or looked up, in both directions. No block waits for any of it at a replica that keeps up.
+// These messages and the others may overtake each other.
+inline bool is_bulk(const PeerMessage& message) {
+  if (const auto* recovery = std::get_if<RecoveryMessage>(&message)) {
+    return !std::holds_alternative<Attestation>(*recovery) && !std::holds_alternative<Standing>(*recovery) &&
+           !std::holds_alternative<Echo>(*recovery);
+  }
+  if (const auto* link = std::get_if<DoorLinkMessage>(&message))
+    return std::holds_alternative<ForwardedQuery>(*link) || std::holds_alternative<QueryReply>(*link);
+  return std::holds_alternative<HistoryMessage>(message);
+}
+
 inline constexpr Duration bulk_awaited_for = 1s;
 
 inline bool asks_for_bulk(const PeerMessage& message) {
   const auto* recovery = std::get_if<RecoveryMessage>(&message);
-  return std::get_if<FetchContents>(recovery) != nullptr || std::get_if<FetchPiece>(recovery) != nullptr;
+  return std::get_if<FetchContents>(recovery) != nullptr || std::get_if<FetchPiece>(recovery) != nullptr ||
+         std::get_if<FetchChunks>(std::get_if<HistoryMessage>(&message)) != nullptr;
 }
 
 }  // namespace keelhold

@@ -6,10 +6,56 @@
 //   stop       m of n operators, and no serial, so that it can be signed in advance
 //   clerk's    the clerk's key alone, or one operator's
 
+#include "base/hash.hpp"
+#include "base/signature.hpp"
 #include "protocol/clearing.hpp"
-#include "protocol/request.hpp"
 
 namespace keelhold {
+
+// Opens `count` empty accounts under the next free numbers.
+struct OpenAccounts {
+  InstitutionId institution = 0;
+  u32 count = 0;
+  Reference reference{};  // tells this order from another for as many accounts
+};
+
+// The only way to create money.
+struct FundAccount {
+  AccountId account = 0;
+  Amount amount = 0;
+  Reference reference{};
+};
+
+// Admits a new gateway under the next free number, or gives an old one of that institution a new key. Ids
+// carry on. Once a stop command has revoked the gateway, that takes ReadmitGateway.
+struct AdmitGateway {
+  GatewayId gateway = 0;
+  InstitutionId institution = 0;
+  PublicKey key{};
+};
+
+struct ReadmitGateway {
+  AdmitGateway admission;
+  Position stop = 0;  // the entry of the gateway's latest stop, so that nothing signed before it can undo it
+};
+
+// What the ledger holds of a gateway that may send commands.
+struct AdmittedGateway {
+  InstitutionId institution = 0;
+  PublicKey key{};
+};
+
+struct RevokeGateway {
+  GatewayId gateway = 0;
+};
+
+// The only way for the ledger's time to go back, after wrong clocks have dated a block in the future. It
+// takes the time that the seats' clocks agree on for the order's block, since no date that operators sign is
+// still the time when it executes. That begins a new era. A deadline is an era and a time, and those of every
+// earlier era have passed, so nothing that had expired comes back. Leases never depend on the ledger's time.
+struct SetTime {
+  Time not_before;  // when the order was drafted, so that clocks that are behind cannot go further back
+};
 
 struct AddMember {
   MemberId member = 0;
@@ -47,7 +93,12 @@ struct RaiseVersion {
 // The first five keep their places, so that motions signed under format 1 stay valid.
 using NumberedAction =
     std::variant<OpenAccounts, FundAccount, AdmitGateway, RevokeGateway, SetTime, AddMember, SetLimits,
-                 DefundAccount, ResumeMember, SettleWindow, RaiseVersion>;
+                 DefundAccount, ResumeMember, SettleWindow, RaiseVersion, ReadmitGateway>;
+
+// Of either kind. `stop` is no_position for a gateway that was never stopped.
+NumberedAction admission_after(Position stop, const AdmitGateway& admission);
+// Null unless the action is of either kind.
+const AdmitGateway* admission_in(const NumberedAction& action);
 
 // Each of these names its target's state, and does nothing once the target has been let in again.
 struct SuspendMember {
@@ -81,7 +132,13 @@ struct ShowGateway {
   GatewayId gateway = 0;
 };
 
-using ClerkAction = std::variant<CloseWindow, ShowWindow, ShowMember, ShowGateway>;
+// Finds a gateway that has this key, or had it, and belongs to another member than this one.
+struct FindKey {
+  PublicKey key{};
+  MemberId other_than = 0;
+};
+
+using ClerkAction = std::variant<CloseWindow, ShowWindow, ShowMember, ShowGateway, FindKey>;
 
 // In each command the action travels as its encoding, so that doors and replicas can order one from a later
 // release. Its first byte says which it is, and so which version of the ledger it needs.

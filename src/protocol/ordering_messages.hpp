@@ -11,15 +11,13 @@ namespace keelhold {
 // At most one for each lane, by increasing lane. A lane that is left out is empty, or has not moved.
 using Tips = std::vector<Tip>;
 
-// A replica's word that it has opened this run, and has these unexecuted batches of it, synced and
-// authenticated: numbers first, first + 1, ...
+// A replica's word that it has opened this run, and holds these unexecuted batches of it, which are
+// authentic: numbers first, first + 1, ... They may not be on its disk yet.
 struct LaneAck {
   LaneId lane;
   RunId run;
   u64 first = 1;
   std::vector<Digest> digests;
-  // It has seen this many of them certified. It says so only while some lease is about to end.
-  u8 certified = 0;
 
   Tip end() const {
     return digests.empty() ? Tip{lane, run} : Tip{lane, run, first + digests.size() - 1, digests.back()};
@@ -57,14 +55,18 @@ struct Block {
   bool operator==(const Block&) const = default;
 };
 
-// PBFT's pre-prepare, and the leader's own prepare vote. The summaries certify the tips and fix the time.
+// PBFT's pre-prepare. f + 1 of the summaries list each tip, which proves that its
+// batches are authentic. A follower that has listed them all itself is sent none.
 struct Proposal {
   View view;
   Block block;
   std::vector<SharedSummary> summaries;
   Signature signature{};
+  // It is the leader's prepare vote too. Otherwise it signs a ProposedBallot, and the vote follows the sync.
+  bool is_vote = true;
 };
 
+// It promises that the block's batches are authentic and on the sender's disk, or that the block has a lock.
 struct Prepare {
   Ballot ballot;
   Signature signature{};
@@ -111,7 +113,7 @@ struct Progress {
   Height decided;
 };
 
-// Hands the leader a certificate that it seems to lack.
+// Shows the leader that 2f + 1 seats list batches which it has not proposed.
 struct Reminder {
   Epoch epoch;
   std::vector<SharedSummary> summaries;
@@ -147,15 +149,9 @@ struct LaneReport {
   std::optional<Forgery> forgery;  // holds up the rest of that run
 };
 
-// From a replica to its seat's writers, when a block has been proposed. If all lanes cut their next batches
-// now, those share their syncs and summaries, and are certified just when the leader may propose again.
-struct CutNow {
-  Epoch epoch;
-};
-
 // A SignedBallot on its own shows a peer what the leader proposed here, when the peer prepared another block.
 using OrderingMessage =
     std::variant<SharedBatch, SharedSummary, Proposal, Prepare, Commit, SignedViewChange, NewView, Progress,
-                 Reminder, FetchBatches, SignedBallot, LaneQuery, LaneReport, CutNow>;
+                 Reminder, FetchBatches, SignedBallot, LaneQuery, LaneReport>;
 
 }  // namespace keelhold

@@ -41,6 +41,7 @@ struct Standing {
 struct Echo {
   Time sent;
   Duration sync_time{};  // of the sender's log or its witnesses, lately
+  Duration last_sync{};  // the same of the latest alone; only an alarm rests on this
 };
 
 // Asks which blocks the peer has executed from `first` on. The link vouches for the reply.

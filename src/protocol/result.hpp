@@ -3,61 +3,23 @@
 // What execution says, and how a stranger can believe it.
 
 #include "base/merkle.hpp"
+#include "protocol/command_result.hpp"
 #include "protocol/lease.hpp"
 
 namespace keelhold {
 
-enum class Outcome : u8 {
-  // Verdicts. A transfer's goes into the journal and is final.
-  ok,
-  invalid,
-  forbidden,
-  insufficient_funds,
-  // No verdict now, and nothing moved.
-  decided_earlier,  // the id has a verdict already, or is void: the journal says which
-  too_early,        // beyond the id window, out of serial order, or too soon after a handover
-  not_admitted,     // no such gateway, another key, or revoked
-  fenced,           // the order's session has ended, or its signer lacks the gateway's last payment
-};
-constexpr Outcome highest(Outcome /*outcome*/) {
-  return Outcome::fenced;
-}
-
-constexpr bool is_verdict(Outcome outcome) {
-  switch (outcome) {
-    case Outcome::ok:
-    case Outcome::invalid:
-    case Outcome::forbidden:
-    case Outcome::insufficient_funds:
-      return true;
-    case Outcome::decided_earlier:
-    case Outcome::too_early:
-    case Outcome::not_admitted:
-    case Outcome::fenced:
-      break;
-  }
-  return false;
-}
-
-std::string_view to_string(Outcome outcome);
-
-struct OperationResult {
-  Outcome outcome = Outcome::ok;
-  // A verdict's journal entry. For anything else, the size of the journal at that moment.
-  Position position = 0;
-  // A balance, a next id, a first account. The next serial if an operator's was wrong, and the gateway's last
-  // origin if a transfer's id was spent.
-  u64 value = 0;
-  Position newest_entry = no_position;  // of the account that was read
-
-  bool operator==(const OperationResult&) const = default;
-};
-
 struct Result {
-  static constexpr std::string_view domain = "keelhold/result";
+  static constexpr std::string_view domain = "keelhold/command-result";
 
   Digest request{};
-  std::vector<OperationResult> operations;  // one for each, in order
+  // A GatewayResult for a GatewayRequest, and an OperatorResult for every other kind.
+  std::variant<GatewayResult, OperatorResult> body;
+
+  bool operator==(const Result&) const = default;
+
+  // Null for the other kind.
+  const GatewayResult* for_gateway() const { return std::get_if<GatewayResult>(&body); }
+  const OperatorResult* for_operator() const { return std::get_if<OperatorResult>(&body); }
 };
 
 using Roster = std::vector<Incarnation>;  // by seat

@@ -15,8 +15,8 @@ enum class Stage : u8 {
   gateway_network,  // between the gateway and that door
   door_queue,       // until its batch is cut
   door_network,     // between the door and the replica whose results make f + 1. The next eight are its own
-  batch_sync,       // until the batch is on disk
-  acknowledge,      // until a summary lists it
+  acknowledge,      // until a summary lists the batch
+  batch_sync,       // until it is on disk
   propose,          // until this replica proposes or prepares a block with it
   lock,             // until 2f + 1 prepare votes are checked
   lock_sync,        // until the lock is on disk, and the commit vote sent
@@ -29,7 +29,7 @@ enum class Stage : u8 {
 
 inline constexpr std::array<std::string_view, 15> stage_names{
     "gateway_queue", "gateway_retry", "gateway_network", "door_queue", "door_network",
-    "batch_sync",    "acknowledge",   "propose",         "lock",       "lock_sync",
+    "acknowledge",   "batch_sync",    "propose",         "lock",       "lock_sync",
     "decide",        "execute_queue", "execute",         "door_reply", "gateway_verify"};
 inline constexpr std::size_t stage_count = stage_names.size();
 

@@ -7,15 +7,26 @@
 namespace keelhold {
 
 struct VaultDuties {
-  u64 scrub_bytes_per_second = 0;  // of journal; 0 turns the scrub off
-  Duration period{};               // the scrub makes at most one pass in this time
-  std::vector<NodeId> recheck;     // what the seat's last vault had found damaged or lost
+  u64 scrub_bytes_per_second = 0;   // of journal; 0 turns the scrub off
+  Duration period{};                // the scrub makes at most one pass in this time
+  std::vector<NodeId> recheck;      // what the seat's last vault had found damaged or lost
+  SegmentNumber counted_below = 0;  // where its census had got to, if that was unfinished
 };
 
 // What last went wrong with a store, unless the same has worked since.
 enum class StoreTrouble : u8 { none, full, unwritable, unreadable };
 constexpr StoreTrouble highest(StoreTrouble /*trouble*/) {
   return StoreTrouble::unreadable;
+}
+
+// Each vault looks whether every object is there, by name.
+enum class Census : u8 {
+  stalled,  // it has not begun, or waits for an object that the store lacks
+  under_way,
+  complete,
+};
+constexpr Census highest(Census /*census*/) {
+  return Census::complete;
 }
 
 struct VaultReport {
@@ -35,7 +46,10 @@ struct VaultReport {
   std::vector<NodeId> damaged;  // in this store, and not repaired yet
   std::vector<NodeId> lost;     // neither this store nor 2f other seats can make them whole
   StoreTrouble trouble = StoreTrouble::none;
-  std::optional<u32> flooded_from;  // as for a replica
+  Census census = Census::stalled;
+  SegmentNumber counted_below = 0;
+  bool has_checkpoint = false;            // of the present checkpoint period
+  std::optional<IpAddress> flooded_from;  // as for a replica
 };
 
 // For whoever takes a report from a process that may be hostile.

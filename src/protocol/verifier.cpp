@@ -15,13 +15,15 @@ bool Verifier::is_genuine(const Lease& lease) {
   const LeaseTerms& terms = lease.terms;
   if (terms.seat >= cluster_.seats() || !has_valid_slot(terms)) return false;
   const Appointment signer = warden_of(cluster_, terms.wardens.list, terms.seat);
-  return term_of(terms.incarnation) == signer.term && verify(signer.key, digest_of(terms), lease.signature) &&
-         learn(terms.wardens);
+  // A warden may resume a predecessor's replica.
+  const u64 made_in = term_of(terms.incarnation);
+  if (made_in > signer.term || (made_in < signer.term && terms.role != Role::replica)) return false;
+  return verify(signer.key, digest_of(terms), lease.signature) && learn(terms.wardens);
 }
 
 bool Verifier::is_superseded(const Lease& lease) const {
   const Appointment& latest = latest_[lease.terms.seat];
-  const u64 term = term_of(lease.terms.incarnation);
+  const Term term = warden_of(cluster_, lease.terms.wardens.list, lease.terms.seat).term;
   if (term != latest.term) return term < latest.term;
   // Two lists that do not know of each other may give one key to two seats. It then holds neither.
   return latest.key == nobody || (term > 0 && std::ranges::count(latest_, latest.key, &Appointment::key) > 1);

@@ -85,14 +85,14 @@ LaneTimes BatchTracer::on_executed(const Block& block, Time now) {
 // The others do not wait for this replica, so a step may come after a later one, or never. Its stage then
 // ends with that later step, whose own stage is empty.
 StageTimes BatchTracer::times_of(const TimedBatch& batch, const TimedBlock& block, Time now) const {
-  const std::array starts{batch.arrived, batch.synced,      batch.acknowledged, block.proposed,
-                          block.locked,  block.lock_synced, block.decided,      executing_since_};
-  static_assert(index_of(Stage::batch_sync) + starts.size() - 1 == index_of(Stage::execute));
+  const std::array starts{batch.arrived, batch.acknowledged, batch.synced,  block.proposed,
+                          block.locked,  block.lock_synced,  block.decided, executing_since_};
+  static_assert(index_of(Stage::acknowledge) + starts.size() - 1 == index_of(Stage::execute));
   Trace trace;
   Time end = now;
   for (std::size_t step = starts.size(); step-- > 0;) {
     const Time start = std::clamp(starts[step], batch.arrived, end);
-    trace.stages[index_of(Stage::batch_sync) + step] = end - start;
+    trace.stages[index_of(Stage::acknowledge) + step] = end - start;
     end = start;
   }
   return trace.to_times();

@@ -1,6 +1,16 @@
 #include "replica/checkpoint_fetcher.hpp"
 
 namespace keelhold {
+namespace {
+
+std::optional<EarlierJournal> journal_of(const Executor* state) {
+  if (state == nullptr) return std::nullopt;
+  EarlierJournal own{state->chain().header.journal_size, state->chain().header.journal_root};
+  if (!state->is_busy()) own.sealed = state->machine().ledger().journal().pages().nodes();
+  return own;
+}
+
+}  // namespace
 
 void CheckpointFetcher::on_manifest(const Manifest& manifest) {
   if (is_fetching()) transfer_->on_manifest(manifest);
@@ -10,22 +20,48 @@ void CheckpointFetcher::on_piece(PeerId from, const Piece& piece) {
   if (is_fetching()) transfer_->on_piece(from, piece);
 }
 
-Time CheckpointFetcher::poll(std::optional<Height> executed, bool needs_state) {
+Time CheckpointFetcher::poll(std::optional<Height> executed, bool needs_state, const Executor* state) {
   KEELHOLD_ASSERT(executed || needs_state);
   if (installing_) return never;
   if (transfer_ && executed && (!needs_state || transfer_->target().height <= *executed)) transfer_.reset();
   if (needs_state && (!transfer_ || transfer_->is_stalled())) choose_checkpoint(executed);
+  drop_unwanted_file();
   if (!transfer_) return never;
+  if (!writing_) write_next_piece();
   if (!transfer_->is_complete()) return transfer_->poll();
-
-  installing_ = true;
-  checkpoints_.install(transfer_->target().height, transfer_->take_pages(), [this](StateMachine checkpoint) {
-    KEELHOLD_ASSERT(installing_ && transfer_);
-    installing_ = false;
-    transfer_.reset();
-    on_installed_(std::move(checkpoint));
-  });
+  if (!writing_) install(state);
   return never;
+}
+
+// A replica that executes its way to the target writes a file of the same name. That waits for a sync, so
+// this removal is queued before it.
+void CheckpointFetcher::drop_unwanted_file() {
+  if (!partial_ || (transfer_ && transfer_->target() == partial_->name)) return;
+  checkpoints_.abandon(std::move(partial_->file));
+  partial_.reset();
+}
+
+void CheckpointFetcher::write_next_piece() {
+  const CheckpointName& target = transfer_->target();
+  if (!partial_) partial_ = {target, checkpoints_.expect(target.height)};
+  const Snapshot* pages = transfer_->pages_of(partial_->pieces);
+  if (pages == nullptr) return;
+  ++partial_->pieces;
+  writing_ = true;
+  checkpoints_.append(partial_->file, *pages, [this] { writing_ = false; });
+}
+
+void CheckpointFetcher::install(const Executor* state) {
+  KEELHOLD_ASSERT(partial_->pieces == transfer_->pieces_total());
+  installing_ = true;
+  Checkpoints::Incoming file = std::exchange(partial_, std::nullopt)->file;
+  checkpoints_.install(std::move(file), transfer_->take_pages(), journal_of(state),
+                       [this](StateMachine checkpoint) {
+                         KEELHOLD_ASSERT(installing_ && transfer_);
+                         installing_ = false;
+                         transfer_.reset();
+                         on_installed_(std::move(checkpoint));
+                       });
 }
 
 // The newest that is ahead of the state. If that has proved to have no intact copy, the next older, in turn.

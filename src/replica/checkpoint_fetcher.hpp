@@ -2,12 +2,13 @@
 
 #include <functional>
 
+#include "execution/executor.hpp"
 #include "storage/checkpoints.hpp"
 #include "sync/state_transfer.hpp"
 
 namespace keelhold {
 
-// Chooses a checkpoint that peers offer, has it fetched, and installs it on the disk.
+// Chooses a checkpoint that peers offer, has it fetched, and writes it to the disk as it comes.
 class CheckpointFetcher {
  public:
   // The state may have passed the checkpoint meanwhile.
@@ -27,12 +28,22 @@ class CheckpointFetcher {
   u32 pieces_fetched() const { return transfer_ ? transfer_->pieces_fetched() : 0; }
   u32 pieces_total() const { return transfer_ ? transfer_->pieces_total() : 0; }
 
-  // `executed` is nothing for a replica without a state, which always needs one.
-  Time poll(std::optional<Height> executed, bool needs_state);
+  // `executed` is nothing for a replica without a state, which always needs one. No checkpoint is installed
+  // that contradicts the journal of `state`.
+  Time poll(std::optional<Height> executed, bool needs_state, const Executor* state = nullptr);
 
  private:
+  struct PartialFile {
+    CheckpointName name;
+    Checkpoints::Incoming file;
+    std::size_t pieces = 0;
+  };
+
   bool is_fetching() const { return transfer_ && !installing_; }
   void choose_checkpoint(std::optional<Height> executed);
+  void drop_unwanted_file();
+  void write_next_piece();
+  void install(const Executor* state);
 
   const Process& process_;
   const ReplicaPeers& peers_;
@@ -40,7 +51,9 @@ class CheckpointFetcher {
   OnInstalled on_installed_;
   std::optional<StateTransfer> transfer_;
   bool reading_own_pieces_ = false;
-  bool installing_ = false;  // the transfer's pages are being written
+  std::optional<PartialFile> partial_;
+  bool writing_ = false;
+  bool installing_ = false;  // the transfer's pages have been taken
 };
 
 }  // namespace keelhold

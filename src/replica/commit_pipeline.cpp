@@ -57,6 +57,7 @@ void CommitPipeline::replay_log() {
     });
     if (!batches) return;
     Executor::Finished finished = state_->execute_here(executed->block, *batches);
+    if (finished.execution.needs_later_release) return;
     apply(finished, 0);
   }
 }
@@ -102,22 +103,22 @@ void CommitPipeline::carry_out_effects() {
   if (!effects.persist.empty()) unsynced_.emplace_back(effects_.last_mark(), log_.last_mark());
   for (const Block& block : effects.decided) catch_up_.on_decided(block);
   for (const Equivocation& proof : effects.equivocations) on_equivocation(proof);
-  start_checks(process_, effects, effects_, [this](Epoch epoch, CheckId id, std::optional<u32> forged) {
+  start_checks(process_, effects, [this](Epoch epoch, CheckId id, std::optional<u32> forged) {
     if (Ordering* ordering = epochs_.find(epoch)) ordering->lanes().on_checked(id, forged);
   });
 }
 
 void CommitPipeline::send(Effects::Message outgoing) {
-  auto& [to, seat, message] = outgoing;
+  auto& [to, seats, message] = outgoing;
   const Ordering* ordering = epochs_.find(epoch_of(message));
   if (ordering == nullptr) return;
   KEELHOLD_ASSERT(state_.has_value());
   if (to == Effects::To::writers)
-    return door_feed_.send_to_writers(seat, state_->chain().terms, std::move(message));
+    return door_feed_.send_to_writers(seats, state_->chain().terms, std::move(message));
   const auto is_addressed = [&](const Lease& lease) {
-    return ordering->terms().has_member(lease) &&
-           (to == Effects::To::all_members || lease.terms.seat == seat);
+    return ordering->terms().has_member(lease) && seats[lease.terms.seat];
   };
+  if (std::holds_alternative<Commit>(message)) send_attestations();
   peers_.send_where(is_addressed, std::move(message));
 }
 
@@ -125,13 +126,14 @@ Time CommitPipeline::order_and_execute() {
   KEELHOLD_ASSERT(state_.has_value());
   const Height first = state_->height();
   if (finish_block()) owner_.answer_queries();
+  if (send_attestations_at_ <= process_.now()) send_attestations();
   while (true) {
     Time wake = epochs_.is_voting() ? write_own_lane() : never;
     wake = std::min(wake, epochs_.poll(peers_.executed()));
     carry_out_effects();
     if (state_->height() >= first + blocks_per_poll) return process_.now();
     // A small block is finished at once. That may allow another vote, or another batch.
-    if (!start_next_block() || !finish_block()) return wake;
+    if (!start_next_block() || !finish_block()) return std::min(wake, send_attestations_at_);
   }
 }
 
@@ -151,7 +153,11 @@ void CommitPipeline::follow_own_lane(Epoch epoch, const Tips& tips) {
 
 bool CommitPipeline::start_next_block() {
   const Block* decided = catch_up_.decided(state_->height() + 1);
-  if (decided == nullptr || state_->is_busy() || log_.is_congested() || checkpoints_.is_congested())
+  if (decided != nullptr && peers_.executed() > decided->height + attests_within_blocks) {
+    state_->execute_ahead([this](Height height) { return catch_up_.decided(height); },
+                          [this](const Tip& tip) { return find_batch(tip); });
+  }
+  if (decided == nullptr || state_->has_started() || log_.is_congested() || checkpoints_.is_congested())
     return false;
   KEELHOLD_ASSERT(decided->height == state_->height() + 1);
   auto batches = gather(*decided);
@@ -161,13 +167,18 @@ bool CommitPipeline::start_next_block() {
   return true;
 }
 
+SharedBatch CommitPipeline::find_batch(const Tip& tip) {
+  SharedBatch found = epochs_.current().lanes().find(tip);
+  if (found == nullptr) found = log_replay_.find(tip);
+  if (found == nullptr) found = catch_up_.find(tip);
+  return found;
+}
+
 std::optional<std::vector<SharedBatch>> CommitPipeline::gather(const Block& block) {
   Lanes& lanes = epochs_.current().lanes();
   std::vector<SharedBatch> held;
-  auto batches = state_->machine().gather(block, [&](const Tip& tip) {
-    SharedBatch found = lanes.find(tip);
-    if (found == nullptr) found = log_replay_.find(tip);
-    if (found == nullptr) found = catch_up_.find(tip);
+  auto batches = keelhold::gather(process_.cluster, state_->chain(), block, [&](const Tip& tip) {
+    SharedBatch found = find_batch(tip);
     if (found != nullptr) held.push_back(found);
     return found;
   });
@@ -176,7 +187,8 @@ std::optional<std::vector<SharedBatch>> CommitPipeline::gather(const Block& bloc
     return batches;
   }
 
-  catch_up_.on_batches_missing(std::move(held));
+  catch_up_.on_batches_missing(std::move(held),
+                               epochs_.is_voting() && epochs_.current().views().leader() == process_.seat());
   if (peers_.executed() > block.height + attests_within_blocks) return std::nullopt;
   // Asking for later blocks' batches too keeps a replica that some lane leaves out one round trip behind,
   // rather than one for each block.
@@ -199,8 +211,10 @@ bool CommitPipeline::finish_block() {
   apply(*finished, log_.append(ExecutedBlock{block, finished->batches, chain_before}));
   const Chain& chain = state_->chain();
   const bool is_recent = execution.ends_epoch || peers_.executed() <= block.height + attests_within_blocks;
+  for (const LaneResults& own : execution.lanes)
+    epochs_.current().lanes().on_paid(own.lane.seat, {own.paid_requests, own.paid_operations});
   door_feed_.on_executed(execution, tracer_.on_executed(block, process_.now()), *state_, is_recent);
-  if (is_recent) peers_.send_to_all(attestations_.attestation(block.height));
+  if (is_recent) attest(block.height, execution.ends_epoch);
   advanced_at_ = executed_at_ = process_.now();
 
   if (execution.ends_epoch) {
@@ -212,6 +226,21 @@ bool CommitPipeline::finish_block() {
   catch_up_.on_executed(block.height, chain.terms.epoch);
   owner_.on_executed(execution.is_checkpoint);
   return true;
+}
+
+// No payment waits for this, so while blocks are being made it goes with the next vote, which wakes the peers
+// anyway. A handover does wait, and a lone block may be a read whose proof is about to be asked for.
+void CommitPipeline::attest(Height height, bool ends_epoch) {
+  unsent_attestations_.push_back(attestations_.attestation(height));
+  const Time now = process_.now();
+  const Duration slot = process_.slots().length();
+  send_attestations_at_ = std::min(send_attestations_at_, now + slot);
+  if (ends_epoch || now > executed_at_ + 2 * slot) send_attestations();
+}
+
+void CommitPipeline::send_attestations() {
+  for (Attestation& one : std::exchange(unsent_attestations_, {})) peers_.send_to_all(std::move(one));
+  send_attestations_at_ = never;
 }
 
 // What happens to a block alike when it is new and when it is replayed from the log, with a mark of 0.

@@ -90,8 +90,11 @@ class CommitPipeline {
   Time write_own_lane();
   void follow_own_lane(Epoch epoch, const Tips& tips);
   bool start_next_block();
+  SharedBatch find_batch(const Tip& tip);
   std::optional<std::vector<SharedBatch>> gather(const Block& block);
   bool finish_block();
+  void attest(Height height, bool ends_epoch);
+  void send_attestations();
   void apply(Executor::Finished& finished, LogMark logged);
 
   Owner& owner_;
@@ -113,6 +116,8 @@ class CommitPipeline {
   std::deque<std::pair<LogMark, LogMark>> unsynced_;  // the marks of one record: ordering's, and the log's
   BatchTracer tracer_;
   Epochs epochs_{process_, effects_};
+  std::vector<Attestation> unsent_attestations_;
+  Time send_attestations_at_ = never;
   Time executed_at_;
   Time advanced_at_ = process_.now();
 };

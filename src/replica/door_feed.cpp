@@ -71,9 +71,9 @@ const Lease* DoorFeed::find_door(PeerId peer) const {
   return found != writers_.end() && is_door(found->second) ? &found->second : nullptr;
 }
 
-void DoorFeed::send_to_writers(Seat seat, const EpochTerms& terms, const PeerMessage& message) {
+void DoorFeed::send_to_writers(SeatSet seats, const EpochTerms& terms, const PeerMessage& message) {
   const auto writes = [&](const Lease& lease) {
-    return lease.terms.seat == seat && (is_door(lease) || terms.has_member(lease));
+    return seats[lease.terms.seat] && (is_door(lease) || terms.has_member(lease));
   };
   links_.send(writers_where(writes), message);
 }

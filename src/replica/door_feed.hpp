@@ -23,8 +23,8 @@ class DoorFeed {
   // Null unless it is a door.
   const Lease* find_door(PeerId peer) const;
 
-  // To that seat's doors, and to the replica that fills it under `terms`.
-  void send_to_writers(Seat seat, const EpochTerms& terms, const PeerMessage& message);
+  // To those seats' doors, and to the replicas that fill them under `terms`.
+  void send_to_writers(SeatSet seats, const EpochTerms& terms, const PeerMessage& message);
 
   // The replica has taken up a checkpoint.
   void on_state() { pages_.clear(); }

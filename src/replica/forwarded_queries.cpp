@@ -14,6 +14,12 @@ constexpr InstitutionId operators = ~InstitutionId{0};
 constexpr std::size_t microseconds_per_query = 100;
 constexpr std::size_t bytes_per_microsecond = 400;
 constexpr std::size_t proven_entry_bytes = kib;
+// In a page or a slice, with some texts.
+constexpr std::size_t entry_bytes = 400;
+// A follower pays for a whole page whenever its signature changes, which is about once in a page of events.
+// In between, its queries need no check, and cost this.
+constexpr std::size_t microseconds_per_repeat = 25;
+constexpr std::size_t max_fingerprints = 65'536;
 
 // Waiting from one door, in microseconds of the quota. An institution's other connections cannot keep out one
 // that asks little.
@@ -37,10 +43,24 @@ std::size_t cost_of(const HistoryQuery& query) {
       },
       [](const FindVerdict& /*find*/) { return proven_entry_bytes; },
       [](const ReadJournal& read) {
-        return std::min<std::size_t>(read.count, limits::entries_per_slice) * JournalEntry::encoded_bytes;
+        return std::min<std::size_t>(read.count, limits::entries_per_slice) * entry_bytes;
       },
+      [](const ReadPage& read) { return std::min(read.page.count, PageQuery::max_entries) * entry_bytes; },
   };
   return microseconds_per_query + std::visit(reply_bytes, query) / bytes_per_microsecond;
+}
+
+std::optional<Digest> fingerprint_of(const ForwardedQuery& query) {
+  const auto* read = std::get_if<ReadPage>(&query.query);
+  if (read == nullptr || !read->page.waits) return std::nullopt;
+  return sha256({query.asker, read->signature, query_digest(query.query)});
+}
+
+// A page needs no such check: it has only entries that name the member.
+bool is_about_own(const HistoryQuery& query, MemberId member, const Ledger& ledger) {
+  if (const auto* walk = std::get_if<WalkAccount>(&query)) return member == ledger.owner(walk->account);
+  if (const auto* find = std::get_if<FindVerdict>(&query)) return member == ledger.book_owner(find->book);
+  return true;
 }
 
 }  // namespace
@@ -59,8 +79,13 @@ void ForwardedQueries::on_query(PeerId door, std::optional<Seat> other_seat, con
   if (query.caller > caller_mask) return;
   auto link = std::ranges::find(doors_, door, [](const auto& entry) { return entry.second; });
   if (link == doors_.end()) link = doors_.emplace(++last_link_, door).first;
-  Item item{link->first << caller_bits | query.caller, query.asker, query.query, cost_of(query.query),
-            other_seat};
+  Item item{link->first << caller_bits | query.caller,
+            query.asker,
+            query.query,
+            cost_of(query.query),
+            other_seat,
+            fingerprint_of(query)};
+  if (is_verified(item)) item.cost = microseconds_per_repeat;
   const auto institution = state != nullptr ? institution_of(item, *state) : std::nullopt;
   if (institution && other_seat) return queue_from_other_seat(std::move(item), *institution);
   if (!institution || !has_room(*institution, item)) return send(item.caller, empty_reply_to(item.query));
@@ -100,16 +125,19 @@ Time ForwardedQueries::poll() {
   const auto can_start = [&] {
     return !waiting_.empty() && checking_ < checking_max && signed_.size() < signed_max;
   };
+  const std::size_t signed_before = signed_.size();
   while (can_start() && quota_.allows(now)) {
     std::vector<Item> items;
-    while (!waiting_.empty() && items.size() < queries_per_job) {
+    for (std::size_t taken = 0; taken < queries_per_job && !waiting_.empty(); ++taken) {
       Item item = waiting_.pop();
       // Or a door would gain a share with each reconnection.
       if (!doors_.contains(item.caller >> caller_bits)) continue;
-      quota_.spend(now, Duration(items.emplace_back(std::move(item)).cost));
+      quota_.spend(now, Duration(item.cost));
+      (is_verified(item) ? signed_ : items).push_back(std::move(item));
     }
-    check_signatures(std::move(items));
+    if (!items.empty()) check_signatures(std::move(items));
   }
+  if (signed_.size() > signed_before) return now;
   return can_start() ? quota_.free_at() : never;
 }
 
@@ -128,6 +156,8 @@ void ForwardedQueries::check_signatures(std::vector<Item> items) {
         checking_ -= checked.size();
         for (const auto& [item, is_signed] : checked) {
           if (is_signed) {
+            if (verified_.size() == max_fingerprints) verified_.clear();
+            if (item.fingerprint) verified_.insert(*item.fingerprint);
             signed_.push_back(item);
           } else {
             send(item.caller, empty_reply_to(item.query));
@@ -140,8 +170,7 @@ std::vector<ForwardedQueries::Admitted> ForwardedQueries::take_admitted(const Ex
   std::vector<Admitted> admitted;
   for (const Item& item : std::exchange(signed_, {})) {
     const auto institution = institution_of(item, state);
-    const auto* walk = std::get_if<WalkAccount>(&item.query);
-    if (institution && (walk == nullptr || institution == state.machine().ledger().owner(walk->account))) {
+    if (institution && is_about_own(item.query, *institution, state.machine().ledger())) {
       admitted.emplace_back(item.caller, item.query,
                             item.other_seat ? operators - 1 - *item.other_seat : *institution);
     } else {
@@ -157,6 +186,8 @@ void ForwardedQueries::send(CallerId caller, FromDoor reply) {
   QueryReply message{caller & caller_mask};
   if (auto* run = std::get_if<JournalRun>(&reply)) {
     message.reply = std::move(*run);
+  } else if (auto* page = std::get_if<PageReply>(&reply)) {
+    message.reply = std::move(*page);
   } else {
     message.reply = std::get<Entries>(std::move(reply));
   }

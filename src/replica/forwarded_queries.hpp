@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "base/allowance.hpp"
 #include "door/fair_queue.hpp"
 #include "execution/executor.hpp"
@@ -45,9 +47,13 @@ class ForwardedQueries final : public CallerLinks {
     HistoryQuery query;
     std::size_t cost = 0;  // in microseconds of the quota
     std::optional<Seat> other_seat;
+    std::optional<Digest> fingerprint;  // of a follower's key, signature, and what that signs
   };
 
   std::optional<InstitutionId> institution_of(const Item& item, const Executor& state) const;
+  bool is_verified(const Item& item) const {
+    return item.fingerprint && verified_.contains(*item.fingerprint);
+  }
   bool has_room(InstitutionId institution, const Item& item) const;
   void queue_from_other_seat(Item item, InstitutionId institution);
   void check_signatures(std::vector<Item> items);
@@ -61,6 +67,7 @@ class ForwardedQueries final : public CallerLinks {
   Allowance quota_{100ms};
   std::size_t checking_ = 0;
   std::vector<Item> signed_;
+  boost::unordered_flat_set<Digest, DigestHash> verified_;  // fingerprints
 };
 
 }  // namespace keelhold

@@ -261,7 +261,7 @@ Time Joining::transfer_state() {
                                  : catch_up_.stuck_for();
   const bool needs_state =
       catch_up_.is_turned_away() || stuck_for > least_wait_before_transfer + 10 * process_.gauge.delay();
-  return fetcher_.poll(state()->height(), needs_state);
+  return fetcher_.poll(state()->height(), needs_state, state());
 }
 
 }  // namespace keelhold

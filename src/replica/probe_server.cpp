@@ -36,7 +36,7 @@ void ProbeServer::on_probe(CallerId caller, const Probe& probe, bool follows_blo
     reply.synced =
         attestations_.newest_synced([this](LogMark mark) { return log_.is_synced(mark); }, probe.query);
   reply.state = ingress_.clients().state_for(caller);
-  reply.wait = ingress_.wait();
+  reply.wait = ingress_.wait(caller);
   callers_.send(caller, std::move(reply));
 }
 

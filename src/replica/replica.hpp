@@ -6,8 +6,10 @@
 #include "replica/forwarded_queries.hpp"
 #include "replica/joining.hpp"
 #include "replica/loopback.hpp"
+#include "replica/peer_watch.hpp"
 #include "replica/probe_server.hpp"
 #include "replica/warden_news.hpp"
+#include "sync/checkpoint_source.hpp"
 #include "sync/supplier.hpp"
 
 namespace keelhold {
@@ -102,9 +104,11 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
   DoorFeed door_feed_;
   Ingress ingress_;
   Supplier supplier_;
+  CheckpointSource checkpoint_source_;
   Evidence evidence_;
   CheckBudget check_budget_{process_.cluster};
   WardenNews warden_news_;
+  PeerWatch peer_watch_{process_.cluster.seats(), process_.now()};
 
   CommitPipeline pipeline_;
   Joining joining_;

@@ -11,6 +11,9 @@ constexpr std::size_t checkpoints_per_standing = 8;
 constexpr Duration longest_echo = 10s;
 // Under load a write first waits for the sync before it. The floors of the bounds have room for this much.
 constexpr Duration quick_sync = 3ms;
+// When two processes dial each other at once, one may close the spare link before the other has the one that
+// stays. So the end of a younger link is no sign that its peer has died.
+constexpr Duration link_settles_after = 250ms;
 
 // Between a replica and a lane's writer, in either direction.
 bool concerns_a_writer(const PeerMessage& message) {
@@ -29,10 +32,11 @@ void Replica::on_peer_up(PeerId peer, const Lease& lease) {
   if (!verifier_.learn(lease.terms.wardens) || verifier_.is_superseded(lease)) return;
   if (lease.terms.role == Role::door) return door_feed_.on_writer_up(peer, lease, state());
   archive_.on_peer_up(peer, lease);
+  checkpoint_source_.on_peer_up(peer, lease);
   if (lease.terms.role != Role::replica) return;
   door_feed_.on_writer_up(peer, lease, state());
   ingress_.on_replica_up(peer, lease);
-  peers_.add(peer, lease);
+  peers_.add(peer, lease, process_.now());
   peers_.send(peer, standing());
   for (const Equivocation& proof : evidence_.all()) peers_.send(peer, proof);
   if (!state()) return;
@@ -41,10 +45,13 @@ void Replica::on_peer_up(PeerId peer, const Lease& lease) {
 
 void Replica::on_peer_down(PeerId peer) {
   archive_.on_peer_down(peer);
+  checkpoint_source_.on_peer_down(peer);
   door_feed_.on_writer_down(peer);
   queries_.on_link_down(peer);
   ingress_.on_replica_down(peer);
-  if (const Peer* known = peers_.find(peer)) just_lost_.push_back(known->lease);
+  const Peer* known = peers_.find(peer);
+  if (known != nullptr && process_.now() >= known->linked_at + link_settles_after)
+    just_lost_.push_back(known->lease);
   peers_.remove(peer);
 }
 
@@ -53,14 +60,22 @@ void Replica::on_peer_message(PeerId from, PeerMessage message) {
     if (!verifier_.has_ended(*door, process_.now())) on_writer_message(from, *door, std::move(message));
     return;
   }
+  if (const auto* about = std::get_if<AboutCheckpoint>(std::get_if<HistoryMessage>(&message))) {
+    if (follows_blocks_) checkpoint_source_.on_message(from, about->message);
+    return;
+  }
   if (const auto* history = std::get_if<HistoryMessage>(&message)) return archive_.on_message(from, *history);
   Peer* peer = peers_.find(from);
   if (peer == nullptr || peer->lease.terms.expires <= process_.now()) return;
   if (verifier_.is_superseded(peer->lease)) return peers_.remove(from);
   if (concerns_a_writer(message)) return on_writer_message(from, peer->lease, std::move(message));
   const Seat seat = peer->lease.terms.seat;
-  const auto account =
-      CheckBudget::account_for(message, state() && seat == epochs().current().views().leader());
+  // A proposal that is sent again is paid for, or its proof could be checked without end.
+  const auto* proposal = std::get_if<Proposal>(std::get_if<OrderingMessage>(&message));
+  const bool is_leaders_next = proposal != nullptr && state() &&
+                               seat == epochs().current().views().leader() &&
+                               proposal->block.height > epochs().current().agreement().accepted();
+  const auto account = CheckBudget::account_for(message, is_leaders_next);
   if (!check_budget_.allows(seat, account, process_.now())) return;
   const u64 checks_before = verifier_.checks();
   const auto* new_view = new_view_in(message);
@@ -97,7 +112,7 @@ void Replica::on_writer_message(PeerId from, const Lease& writer, PeerMessage me
 }
 
 void Replica::on_message(PeerId from, Peer& peer, const OrderingMessage& message) {
-  if (const auto* fetch = std::get_if<FetchBatches>(&message)) return on_fetch_batches(from, peer, *fetch);
+  if (const auto* fetch = std::get_if<FetchBatches>(&message)) on_fetch_batches(from, peer, *fetch);
   epochs().on_message(peer.lease, message);
   pipeline_.carry_out_effects();  // now, so that checking an accusation is charged to its sender
 }
@@ -135,7 +150,9 @@ void Replica::on_standing(PeerId from, Peer& peer, const Standing& standing) {
   peer.executed = std::max(peer.executed, standing.executed);
   peer.checkpoints = standing.checkpoints;
   peer.unfit = standing.unfit;
-  peers_.send(from, Echo{standing.sent, std::max(log_.sync_time(), witnesses_.save_time())});
+  if (state()) epochs().current().on_heartbeat(peer.lease.terms, standing.sent);
+  peers_.send(from, Echo{standing.sent, std::max(log_.sync_time(), witnesses_.save_time()),
+                         std::max(log_.last_sync_time(), witnesses_.last_save_time())});
 }
 
 void Replica::on_echo(const Peer& peer, const Echo& echo) {
@@ -145,6 +162,8 @@ void Replica::on_echo(const Peer& peer, const Echo& echo) {
   // A successor that is busy catching up says nothing about how fast its seat votes. One that is ahead may
   // have been seated since.
   if (state() && !state()->chain().terms.has_member(peer.lease) && peer.executed <= state()->height()) return;
+  peer_watch_.on_answer(seat, now - echo.sent, std::clamp<Duration>(echo.last_sync, 0s, longest_echo),
+                        peer.executed.value_or(Height{}));
   const Duration sync = std::clamp<Duration>(echo.sync_time, 0s, longest_echo);
   gauge_.on_sample(seat, now - echo.sent + sync + std::max(sync - quick_sync, Duration{}));
 }

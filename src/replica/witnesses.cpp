@@ -53,13 +53,26 @@ void Witnesses::on_down(std::size_t index) {
 void Witnesses::on_message(std::size_t index, const FromWitness& message) {
   Link& link = links_by_index_.at(index);
   std::visit(Overloaded{[&](const ShownCopy& shown) { on_shown(link, shown); },
-                        [&](const PieceStored& stored) { on_stored(link, stored.serial); }},
+                        [&](const PieceStored& stored) {
+                          if (link.overdue == stored.serial) resume_writing(link);
+                          on_stored(link, stored.serial);
+                        }},
              message);
+}
+
+// The old connection works after all. A new one may never come, since dialling needs the host's agent.
+void Witnesses::resume_writing(Link& link) {
+  KEELHOLD_ASSERT(link.overdue && !link.is_up());
+  link.state = Link::State::writing;
+  link.since = {};  // so that the answer counts as slow
+  link.sent = *link.overdue;
+  link.overdue.reset();
 }
 
 void Witnesses::on_shown(Link& link, const ShownCopy& shown) {
   if (link.state != Link::State::dialling) return;
   enter(link, Link::State::idle);
+  link.overdue.reset();
   link.has_answered = true;
   // One that has no copy may have lost it, and so proves nothing.
   bool is_copy = !shown.pieces.empty();
@@ -106,7 +119,8 @@ void Witnesses::on_stored(Link& link, Serial serial) {
     for (Link& one : links_by_index_) one.is_preferred = one.stored >= reached;
   }
   witnessed_serial_ = reached;
-  save_time_ += (now - unwitnessed_.front().since - save_time_) / 16;
+  last_save_time_ = now - unwitnessed_.front().since;
+  save_time_ += (last_save_time_ - save_time_) / 16;
   for (; !unwitnessed_.empty() && unwitnessed_.front().serial <= reached; unwitnessed_.pop_front())
     witnessed_mark_ = std::max(witnessed_mark_, unwitnessed_.front().mark);
 }
@@ -176,7 +190,10 @@ Time Witnesses::tend(std::size_t index) {
   const auto timeout = [&] { return answer_timeout * (1 << link.timeouts); };
   const Time redial_at = link.since + (link.state == Link::State::down ? redial_delay : timeout());
   if (now < redial_at) return redial_at;
-  if (link.state == Link::State::writing) link.timeouts = std::min(link.timeouts + 1, max_doublings);
+  if (link.state == Link::State::writing) {
+    link.timeouts = std::min(link.timeouts + 1, max_doublings);
+    link.overdue = link.sent;
+  }
   enter(link, Link::State::dialling);
   links_.dial(index, link.contact, hello_);
   return now + timeout();

@@ -4,7 +4,7 @@
 
 #include "base/runtime.hpp"
 #include "protocol/witness_messages.hpp"
-#include "replica/vote_copy.hpp"
+#include "storage/vote_copy.hpp"
 
 namespace keelhold {
 
@@ -50,6 +50,7 @@ class Witnesses {
   bool is_stuck() const;
   // How long it has lately taken to have a record witnessed.
   Duration save_time() const { return save_time_; }
+  Duration last_save_time() const { return last_save_time_; }
   std::size_t count() const { return links_by_index_.size(); }
   // Those that have been out of reach for some seconds.
   std::size_t unreached() const;
@@ -69,6 +70,7 @@ class Witnesses {
     bool is_preferred = false;
     bool has_answered = false;
     bool had_copy = false;
+    std::optional<Serial> overdue;  // the last connection may still answer this, until the next is made
     // Of this connection.
     Serial sent = 0;
     Serial stored = 0;
@@ -87,6 +89,7 @@ class Witnesses {
 
   void enter(Link& link, Link::State state);
   void on_shown(Link& link, const ShownCopy& shown);
+  static void resume_writing(Link& link);
   void on_stored(Link& link, Serial serial);
   void write_back();
   void admit_records();
@@ -115,6 +118,7 @@ class Witnesses {
   Serial witnessed_serial_ = 0;
   LogMark witnessed_mark_ = 0;
   Duration save_time_{};
+  Duration last_save_time_{};
 };
 
 }  // namespace keelhold

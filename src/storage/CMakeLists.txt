@@ -1,1 +1,1 @@
-keelhold_layer(storage USES keelhold_execution)
+keelhold_layer(storage USES keelhold_execution ${zstd_archive})

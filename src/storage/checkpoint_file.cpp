@@ -2,12 +2,13 @@
 
 #include "base/record.hpp"
 #include "protocol/limits.hpp"
+#include "storage/compression.hpp"
 #include "storage/numbered_files.hpp"
 
 namespace keelhold {
 namespace {
 
-constexpr std::size_t largest_index_bytes = most_pieces * 64;
+constexpr std::size_t largest_index_bytes = most_pieces * 80;
 constexpr std::size_t largest_piece_bytes = piece_bytes + 2 * limits::page_bytes;
 
 struct IndexTrailer {
@@ -17,25 +18,20 @@ struct IndexTrailer {
   u32 length = 0;
 };
 
-// Encodes the piece that starts at page `next`, lets go of its pages, and moves `next` past them.
-void encode_piece(Snapshot& pages, std::size_t& next, Bytes& piece) {
-  Snapshot run;
-  for (std::size_t size = 0; next < pages.size() && size < piece_bytes; ++next) {
-    size += encoded_size(run.emplace_back(std::move(pages[next])));
-  }
-  piece.resize(encoded_size(run));
-  encode_at(piece.data(), run);
-}
-
 }  // namespace
+
+Snapshot PieceCutter::take_piece() {
+  Snapshot piece;
+  for (std::size_t size = 0; !is_done() && size < piece_bytes; ++next_) {
+    size += encoded_size(piece.emplace_back(std::move(pages_[next_])));
+  }
+  return piece;
+}
 
 Manifest manifest_of(Height height, Snapshot pages) {
   Manifest manifest{height};
-  Bytes piece;
-  for (std::size_t next = 0; next < pages.size();) {
-    encode_piece(pages, next, piece);
-    manifest.pieces.push_back(sha256({piece}));
-  }
+  for (PieceCutter cutter(std::move(pages)); !cutter.is_done();)
+    manifest.pieces.push_back(sha256({encode(cutter.take_piece())}));
   return manifest;
 }
 
@@ -43,38 +39,44 @@ std::string CheckpointFile::Writer::name() const {
   return numbered_name(checkpoint_prefix, index_.manifest.height.value);
 }
 
-Expected<std::optional<CheckpointFile>> CheckpointFile::Writer::write_piece() {
+Expected<> CheckpointFile::Writer::append(const Snapshot& piece) {
   if (!file_) {
     auto created = files_.create(name() + std::string(partial_suffix));
     KEELHOLD_TRY(created);
     file_ = std::move(*created);
   }
-  encode_piece(pages_, pages_written_, buffer_);
-  KEELHOLD_TRY(file_->write(size_, buffer_));
-  size_ += buffer_.size();
-  index_.manifest.pieces.push_back(sha256({buffer_}));
-  index_.piece_ends.push_back(size_);
-  if (pages_written_ < pages_.size()) return std::nullopt;
-  KEELHOLD_TRY(finish());
-  return CheckpointFile(std::move(file_), std::move(index_));
+  plain_.resize(encoded_size(piece));
+  encode_at(plain_.data(), piece);
+  compressed_.clear();
+  compress(plain_, compressed_);
+  KEELHOLD_TRY(file_->write(size(), compressed_));
+  index_.manifest.pieces.push_back(sha256({plain_}));
+  index_.stored.push_back({size() + compressed_.size(), sha256({compressed_})});
+  return {};
 }
 
-Expected<> CheckpointFile::Writer::finish() {
-  if (index_.piece_ends.size() > most_pieces) return failure("the live state has outgrown a checkpoint");
+Expected<CheckpointFile> CheckpointFile::Writer::finish() {
+  KEELHOLD_ASSERT(file_ != nullptr);
+  if (index_.stored.size() > most_pieces) return failure("the live state has outgrown a checkpoint");
   Bytes bytes = encode(index_);
   const auto length = static_cast<u32>(bytes.size());
   append_encoded(bytes, IndexTrailer{sha256({bytes}), length});
-  KEELHOLD_TRY(file_->write(size_, bytes));
-  return publish(files_, *file_, name());
+  KEELHOLD_TRY(file_->write(size(), bytes));
+  KEELHOLD_TRY(publish(files_, *file_, name()));
+  return CheckpointFile(std::move(file_), std::move(index_));
+}
+
+void CheckpointFile::Writer::abandon() {
+  if (file_) (void)files_.remove(name() + std::string(partial_suffix));  // a leftover only takes room
+  file_.reset();
 }
 
 Expected<CheckpointFile> CheckpointFile::write(Files& files, Height height, Snapshot pages) {
-  Writer writer(files, height, std::move(pages));
-  while (true) {
-    auto file = writer.write_piece();
-    KEELHOLD_TRY(file);
-    if (*file) return std::move(**file);
-  }
+  Writer writer(files, height);
+  PieceCutter cutter(std::move(pages));
+  KEELHOLD_TRY(writer.append(cutter.take_piece()));
+  while (!cutter.is_done()) KEELHOLD_TRY(writer.append(cutter.take_piece()));
+  return writer.finish();
 }
 
 Expected<CheckpointFile> CheckpointFile::open(Files& files, Height height) {
@@ -93,20 +95,23 @@ Expected<CheckpointFile> CheckpointFile::open(Files& files, Height height) {
   if (sha256({*bytes}) != trailer->checksum) return failure("its index is damaged");
   auto index = decode_stored<Index>(numbered_name(checkpoint_prefix, height.value), *bytes);
   KEELHOLD_TRY(index);
-  if (index->manifest.height != height || index->manifest.pieces.size() != index->piece_ends.size())
+  if (index->manifest.height != height || index->manifest.pieces.size() != index->stored.size())
     return failure("its index is damaged");
   return CheckpointFile(std::move(*file), std::move(*index));
 }
 
 Expected<Bytes> CheckpointFile::read_piece(std::size_t index) const {
-  if (index >= index_.piece_ends.size()) return failure("there is no piece {}", index);
-  const u64 begin = index == 0 ? 0 : index_.piece_ends[index - 1];
-  const u64 size = index_.piece_ends[index] - begin;
+  if (index >= index_.stored.size()) return failure("there is no piece {}", index);
+  const u64 begin = offset_of(index);
+  const u64 size = offset_of(index + 1) - begin;
   if (size > largest_piece_bytes) return failure("its index is damaged");
-  auto piece = file_->read(begin, size);
-  if (piece && sha256({*piece}) != manifest().pieces[index])
+  const auto stored = file_->read(begin, size);
+  KEELHOLD_TRY(stored);
+  const bool is_intact = sha256({*stored}) == index_.stored[index].checksum;
+  auto piece = is_intact ? decompress(*stored, largest_piece_bytes) : std::nullopt;
+  if (!piece || sha256({*piece}) != manifest().pieces[index])
     return failure("piece {} does not match its hash", index);
-  return piece;
+  return std::move(*piece);
 }
 
 Expected<Snapshot> CheckpointFile::read_pages() const {

@@ -1,7 +1,8 @@
 #pragma once
 
 // A checkpoint on disk: its pieces back to back, then an Index, its checksum, and its length as a u32. A
-// piece is the encoding of a run of pages, so it is served to peers exactly as it is stored.
+// piece is the encoding of a run of pages. It is stored compressed, but hashed and sent plain, so seats need
+// not agree on a compressor, and none decompresses what a peer has sent.
 
 #include "base/files.hpp"
 #include "protocol/recovery_messages.hpp"
@@ -12,7 +13,7 @@ namespace keelhold {
 inline constexpr std::string_view checkpoint_prefix = "checkpoint-";
 inline constexpr std::size_t piece_bytes = 512 * kib;
 // Enough for the most accounts and gateways that the ledger admits, with a manifest that fits one message.
-inline constexpr std::size_t most_pieces = 64 * 1024;
+inline constexpr std::size_t most_pieces = 80 * 1024;
 
 // Immutable. Its methods block, and any thread may call them.
 class CheckpointFile {
@@ -24,6 +25,8 @@ class CheckpointFile {
 
   const CheckpointName& name() const { return name_; }
   const Manifest& manifest() const { return index_.manifest; }
+  // Where the piece begins in the file, and so where the one before it ends.
+  u64 offset_of(std::size_t piece) const { return piece == 0 ? 0 : index_.stored.at(piece - 1).end; }
 
   // Both are checked against the manifest.
   Expected<Bytes> read_piece(std::size_t index) const;
@@ -32,9 +35,14 @@ class CheckpointFile {
   std::vector<std::optional<Snapshot>> read_intact_pieces() const;
 
  private:
+  struct StoredPiece {
+    u64 end = 0;
+    Digest checksum{};
+  };
+
   struct Index {
     Manifest manifest;
-    std::vector<u64> piece_ends;
+    std::vector<StoredPiece> stored;
   };
 
   CheckpointFile(std::shared_ptr<File> file, Index index)
@@ -45,26 +53,39 @@ class CheckpointFile {
   CheckpointName name_;
 };
 
-// Writes a checkpoint a piece at a time, and lets go of each page as soon as it is written.
+// Writes a checkpoint a piece at a time. Its methods block.
 class CheckpointFile::Writer {
  public:
-  Writer(Files& files, Height height, Snapshot pages)
-      : files_(files), pages_(std::move(pages)), index_{{height}} {}
+  Writer(Files& files, Height height) : files_(files), index_{{height}} {}
 
-  // The finished file, after the last piece.
-  Expected<std::optional<CheckpointFile>> write_piece();
+  Expected<> append(const Snapshot& piece);
+  // After the last piece.
+  Expected<CheckpointFile> finish();
+  // In place of finish(): removes what has been written.
+  void abandon();
 
  private:
   std::string name() const;
-  Expected<> finish();
+  u64 size() const { return index_.stored.empty() ? 0 : index_.stored.back().end; }
 
   Files& files_;
-  Snapshot pages_;
-  std::size_t pages_written_ = 0;
   std::shared_ptr<File> file_;
   Index index_;
-  u64 size_ = 0;
-  Bytes buffer_;
+  Bytes plain_;
+  Bytes compressed_;
+};
+
+// Cuts a snapshot into pieces, and holds no page of those that it has given out.
+class PieceCutter {
+ public:
+  explicit PieceCutter(Snapshot pages) : pages_(std::move(pages)) {}
+
+  bool is_done() const { return next_ == pages_.size(); }
+  Snapshot take_piece();
+
+ private:
+  Snapshot pages_;
+  std::size_t next_ = 0;
 };
 
 // What a checkpoint of these pages would have, without writing one.

@@ -2,17 +2,41 @@
 
 #include <ranges>
 
+#include "storage/fork_notice.hpp"
 #include "storage/numbered_files.hpp"
 
 namespace keelhold {
 namespace {
 
 constexpr Duration longest_writing_time = 3s;
+// A large state may take longer, so that it takes about half a core, and leaves the disk to the log.
+constexpr Duration large_state_piece_gap = 3ms;
 constexpr Duration longest_piece_gap = 20ms;
-constexpr std::size_t usual_page_bytes = 4 * kib;
+
+// How many checkpoints stay, with the log that follows them.
+struct Retention {
+  std::size_t always;
+  std::size_t for_peers;
+};
+constexpr Retention of_small_state{3, 12};
+// Those of a large state lie much further apart, and each takes gigabytes with its log.
+constexpr Retention of_large_state{2, 4};
+constexpr std::size_t large_state_pieces = 1024;
+constexpr std::size_t offered_max = 2 * of_small_state.always;
 
 std::string file_name(Height height) {
   return numbered_name(checkpoint_prefix, height.value);
+}
+
+Expected<> check_for_fork(const StateMachine& fetched, const EarlierJournal& own, Files& files) {
+  const Journal& journal = fetched.ledger().journal();
+  if (!journal.contradicts(own)) return {};
+  KEELHOLD_TRY(leave_fork_notice(
+      files,
+      fmt::format("this disk: journal of {} entries with root {}\n"
+                  "checkpoint {}, which f + 1 seats offer: journal of {} entries with root {}\n",
+                  own.size, to_hex(own.root), fetched.height(), journal.size(), to_hex(journal.root()))));
+  return failure("its journal does not continue this replica's");
 }
 
 }  // namespace
@@ -31,7 +55,7 @@ Expected<std::optional<StateMachine>> Checkpoints::read() {
       if (newest) return {};
       const auto pages = file->read_pages();
       KEELHOLD_TRY(pages);
-      auto state = StateMachine::restore(cluster_, *pages);
+      auto state = StateMachine::restore(cluster_, *pages, draw_nonce(runtime_));
       if (!state) return from_other_release(file_name(height));
       if (state->height() != height) file.reset();  // intact, but not worth offering
       if (!file) return failure("it is of another height");
@@ -52,12 +76,22 @@ bool Checkpoints::is_bad(Height height) const {
   return bad_files_.contains(file_name(height));
 }
 
+std::size_t Checkpoints::usual_pieces() const {
+  std::size_t pieces = 1;
+  for (const auto& [height, file] : on_disk_) {
+    if (file) pieces = std::max(pieces, file->manifest().pieces.size());
+  }
+  return pieces;
+}
+
 void Checkpoints::save(Height height, Snapshot pages, LogMark logged) {
   // It must be finished well before the next, which will probably take as long to come as this one did.
   const Time now = runtime_.now();
-  const Duration writing_time = std::min((now - std::exchange(frozen_at_, now)) / 3, longest_writing_time);
-  const auto pieces = static_cast<Duration::rep>(1 + pages.size() * usual_page_bytes / piece_bytes);
-  frozen_.push_back({std::make_shared<CheckpointFile::Writer>(files_, height, std::move(pages)), logged,
+  const auto pieces = static_cast<Duration::rep>(usual_pieces());
+  const Duration writing_time = std::min((now - std::exchange(frozen_at_, now)) / 3,
+                                         std::max(longest_writing_time, pieces * large_state_piece_gap));
+  frozen_.push_back({std::make_shared<CheckpointFile::Writer>(files_, height),
+                     std::make_shared<PieceCutter>(std::move(pages)), logged,
                      std::min(writing_time / pieces, longest_piece_gap)});
 }
 
@@ -72,7 +106,12 @@ Time Checkpoints::poll(LogMark synced) {
 void Checkpoints::write_piece() {
   writing_ = true;
   runtime_.run(
-      Queue::bulk_write, [writer = frozen_.front().writer] { return writer->write_piece(); },
+      Queue::bulk_write,
+      [frozen = frozen_.front()]() -> Expected<std::optional<CheckpointFile>> {
+        KEELHOLD_TRY(frozen.writer->append(frozen.pages->take_piece()));
+        if (!frozen.pages->is_done()) return std::nullopt;
+        return frozen.writer->finish();
+      },
       [this](Expected<std::optional<CheckpointFile>> file) {
         if (!file) return runtime_.halt({"cannot write a checkpoint: " + file.error().message});
         writing_ = false;
@@ -82,18 +121,32 @@ void Checkpoints::write_piece() {
       });
 }
 
-void Checkpoints::install(Height height, Snapshot pages, std::function<void(StateMachine)> done) {
+void Checkpoints::append(Incoming file, Snapshot piece, std::function<void()> done) {
+  runtime_.run(
+      Queue::bulk_write, [file = std::move(file), piece = std::move(piece)] { return file->append(piece); },
+      [this, done = std::move(done)](const Expected<>& written) {
+        if (!written) return runtime_.halt({"cannot install a checkpoint: " + written.error().message});
+        done();
+      });
+}
+
+void Checkpoints::abandon(Incoming file) {
+  runtime_.submit(Queue::bulk_write, [file = std::move(file)] { file->abandon(); }, [] {});
+}
+
+void Checkpoints::install(Incoming file, Snapshot pages, std::optional<EarlierJournal> own,
+                          std::function<void(StateMachine)> done) {
   using Installed = std::pair<StateMachine, CheckpointFile>;
   runtime_.run(
       Queue::bulk_write,
-      [&cluster = cluster_, &files = files_, height,
-       pages = std::move(pages)]() mutable -> Expected<Installed> {
-        const Snapshot taken = std::exchange(pages, {});
-        auto state = StateMachine::restore(cluster, taken);
+      [&cluster = cluster_, &files = files_, own = std::move(own), file = std::move(file),
+       seed = draw_nonce(runtime_), pages = std::move(pages)]() mutable -> Expected<Installed> {
+        auto state = StateMachine::restore(cluster, std::exchange(pages, {}), seed);
         KEELHOLD_TRY(state);
-        auto file = CheckpointFile::write(files, height, taken);
-        KEELHOLD_TRY(file);
-        return Installed(std::move(*state), std::move(*file));
+        if (own) KEELHOLD_TRY(check_for_fork(*state, *own, files));
+        auto finished = file->finish();
+        KEELHOLD_TRY(finished);
+        return Installed(std::move(*state), std::move(*finished));
       },
       [this, done = std::move(done)](Expected<Installed> installed) {
         if (!installed) return runtime_.halt({"cannot install a checkpoint: " + installed.error().message});
@@ -122,7 +175,7 @@ std::vector<CheckpointName> Checkpoints::names() const {
   std::vector<CheckpointName> names;
   std::size_t intact = 0;
   for (const auto& [height, file] : on_disk_ | std::views::reverse) {
-    if (intact == kept || names.size() == offered_max) break;
+    if (intact == of_small_state.always || names.size() == offered_max) break;
     if (file) names.push_back(file->name());
     if (!is_bad(height)) ++intact;
   }
@@ -138,9 +191,10 @@ std::shared_ptr<const CheckpointFile> Checkpoints::find(const CheckpointName& na
 Height Checkpoints::prune(std::optional<Height> in_use) {
   auto intact = static_cast<std::size_t>(
       std::ranges::count_if(on_disk_, [&](const auto& one) { return !is_bad(one.first); }));
-  while (intact > kept) {
+  const Retention kept = usual_pieces() >= large_state_pieces ? of_large_state : of_small_state;
+  while (intact > kept.always) {
     const bool is_in_use = in_use && *in_use < std::next(on_disk_.begin())->first;
-    if (is_in_use && intact <= kept_for_peers) break;
+    if (is_in_use && intact <= kept.for_peers) break;
     auto oldest = on_disk_.extract(on_disk_.begin());
     if (is_bad(oldest.key())) continue;
     --intact;

@@ -27,8 +27,17 @@ class Checkpoints {
   // power cut would leave blocks that lead up to nothing, and a laggard might find too few seats for either.
   void save(Height height, Snapshot pages, LogMark logged);
   Time poll(LogMark synced);
-  // For pages fetched from peers: `done` gets their state once they are on disk.
-  void install(Height height, Snapshot pages, std::function<void(StateMachine)> done);
+
+  // A checkpoint that is fetched from peers is written while it comes: each piece in order, once the last
+  // one's `done` has been called. Then it is either installed or abandoned.
+  using Incoming = std::shared_ptr<CheckpointFile::Writer>;
+  Incoming expect(Height height) { return std::make_shared<CheckpointFile::Writer>(files_, height); }
+  void append(Incoming file, Snapshot piece, std::function<void()> done);
+  // `pages` are those of all its pieces. `done` gets their state once they are on disk. If their journal
+  // contradicts the replica's `own`, the ledger has forked: it leaves a notice in their place, and halts.
+  void install(Incoming file, Snapshot pages, std::optional<EarlierJournal> own,
+               std::function<void(StateMachine)> done);
+  void abandon(Incoming file);
 
   // Frozen pages take memory, and no checkpoint may be skipped: execute no more for now.
   bool is_congested() const { return frozen_.size() >= most_frozen; }
@@ -46,16 +55,15 @@ class Checkpoints {
 
  private:
   static constexpr std::size_t most_frozen = 2;
-  static constexpr std::size_t kept = 3;
-  static constexpr std::size_t offered_max = 2 * kept;
-  static constexpr std::size_t kept_for_peers = 12;
 
   struct Frozen {
     std::shared_ptr<CheckpointFile::Writer> writer;
+    std::shared_ptr<PieceCutter> pages;
     LogMark logged = 0;
     Duration piece_gap{};
   };
 
+  std::size_t usual_pieces() const;
   void write_piece();
   void add(CheckpointFile file);
   bool is_bad(Height height) const;

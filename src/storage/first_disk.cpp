@@ -33,7 +33,8 @@ bool have_same_pages(const Snapshot& one, const Snapshot& other) {
   return std::ranges::equal(one, other, [](const auto& left, const auto& right) { return *left == *right; });
 }
 
-bool is_first_ledger(const Cluster& cluster, Ledger& ledger) {
+// `stored` is of the checkpoint that the ledger comes from.
+bool is_first_ledger(const Cluster& cluster, Ledger ledger, const Manifest& stored) {
   const Genesis& genesis = cluster.genesis();
   if (ledger.journal().size() != cluster.first_entries()) return false;
   if (genesis.descent) {
@@ -44,10 +45,13 @@ bool is_first_ledger(const Cluster& cluster, Ledger& ledger) {
   if (!keys) return false;
   // Inventing a trial's history again would take minutes, so that is left to `audit`.
   if (cluster.invented_entries() > 0) {
-    return ledger.accounts().size() == genesis.opening.accounts &&
-           ledger.accounts().money() == genesis.opening.accounts * genesis.opening.balance;
+    return ledger.state().ring().capacity() == cluster.remembered_calls() &&
+           ledger.state().accounts().size() == genesis.opening.accounts &&
+           ledger.state().counters().money == genesis.opening.accounts * genesis.opening.balance;
   }
-  return have_same_pages(ledger.snapshot(), Ledger::open(cluster, *keys).snapshot());
+  std::ignore = Ledger(std::move(ledger));  // so that a large state is not held twice
+  Ledger opened = Ledger::open(cluster, *keys);
+  return manifest_of(Height{}, StateMachine::first_snapshot(cluster, opened)).pieces == stored.pieces;
 }
 
 // Nothing unless the disk has an upgrade that the operators have signed.
@@ -63,7 +67,7 @@ Expected<> check_first_state(const Cluster& cluster, const std::optional<Upgrade
   const Height height = upgrade ? upgrade->first_height() : Height{};
   const std::string name = numbered_name(checkpoint_prefix, height.value);
   const auto file = CheckpointFile::open(files, height);
-  const auto pages = file.and_then(&CheckpointFile::read_pages);
+  auto pages = file.and_then(&CheckpointFile::read_pages);
   if (is_unreadable(pages)) return tl::unexpected(pages.error());
   if (!pages) {
     // Copies that are damaged in different places could be pieced together later, into a state that nobody
@@ -74,9 +78,9 @@ Expected<> check_first_state(const Cluster& cluster, const std::optional<Upgrade
   if (upgrade) return file->name().manifest == upgrade->checkpoint ? Expected<>{} : planted(name);
   auto state = StateMachine::restore(cluster, *pages);
   if (!state) return from_other_release(name);
-  if (is_first_ledger(cluster, state->ledger()) &&
-      have_same_pages(*pages, StateMachine::first_snapshot(cluster, state->ledger())))
-    return {};
+  if (!have_same_pages(*pages, StateMachine::first_snapshot(cluster, state->ledger()))) return planted(name);
+  pages->clear();
+  if (is_first_ledger(cluster, std::move(state->ledger()), file->manifest())) return {};
   return planted(name);
 }
 

@@ -16,9 +16,12 @@ constexpr std::size_t congested_bytes = 32 * mib;
 constexpr std::size_t full_frame_bytes = largest_frame_bytes / 4;
 static_assert(full_frame_bytes + limits::peer_message_bytes <= largest_frame_bytes);
 constexpr Duration lazy_sync_after = 10ms;
-// A sync that need not grow the file skips the file system's own bookkeeping. That is not worth
-// writing everything twice when frames are large, as they are in a replica that is catching up.
-constexpr std::size_t zeros_ahead = 256 * kib;
+// A write of this size starts its own way to the disk, without waiting for a sync.
+constexpr std::size_t zeros_step = 256 * kib;
+// Freeing this many takes a few tenths of a millisecond, on the thread that votes.
+constexpr std::size_t max_blocks_dropped = 1024;
+
+const std::string spare_name = "dropped-log" + std::string(partial_suffix);
 
 constexpr std::size_t largest_block_bytes = limits::seats * limits::seat_bytes_per_block;
 
@@ -58,25 +61,38 @@ void drop_executed_batches(Log::Votes& votes, const std::map<Epoch, Tips>& execu
 }
 
 Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame, bool ends_start) {
+  const u64 end = frame.offset() + frame.size();
+  const auto write = [&] {
+    return end < handle.over.bytes ? handle.file->write(frame.offset(), frame.finish_over_old_bytes())
+                                   : handle.file->write(frame.offset(), frame.finish());
+  };
   if (handle.is_named) {
-    KEELHOLD_TRY(handle.file->write(frame.offset(), frame.finish()));
-    if (const u64 end = frame.offset() + frame.size();
-        end > handle.written_to && frame.size() < zeros_ahead / 2) {
-      KEELHOLD_TRY(handle.file->write(end, Bytes(zeros_ahead)));
-      handle.written_to = end + zeros_ahead;
-    }
+    KEELHOLD_TRY(write());
     return handle.file->sync();
   }
   const std::string name = numbered_name(log_prefix, handle.number);
   if (!handle.file) {
-    auto file = files.create(name + std::string(partial_suffix));
+    const std::string partial = name + std::string(partial_suffix);
+    if (handle.over.file) KEELHOLD_TRY(files.rename(spare_name, partial));
+    auto file = handle.over.file ? handle.over.file : files.create(partial);
     KEELHOLD_TRY(file);
     handle.file = std::move(*file);
   }
-  KEELHOLD_TRY(handle.file->write(frame.offset(), frame.finish()));
+  KEELHOLD_TRY(write());
   if (!ends_start) return {};
   KEELHOLD_TRY(publish(files, *handle.file, name));
   handle.is_named = true;
+  return {};
+}
+
+// A reader looks only so far behind a torn frame, so a longer file is of no use. The new name must be on disk
+// before the first write, or a power cut could bring back the old name with other contents.
+Log::Spare remove_or_spare(Files& files, const Log::Handle& handle, bool is_wanted) {
+  const std::string name = numbered_name(log_prefix, handle.number);
+  const u64 size = is_wanted ? handle.file->size().value_or(0) : 0;
+  if (size > 0 && size <= largest_frame_bytes && files.rename(name, spare_name) && files.sync_names())
+    return {handle.file, size};
+  (void)files.remove(name);  // a leftover only takes room
   return {};
 }
 
@@ -215,7 +231,11 @@ void Log::remember(StoredBlock stored) {
 void Log::start_file(LogStart start, const std::vector<OrderingRecord>& records) {
   if (open_frame_ && open_frame_->has_records()) close_frame();
   handles_.push_back(std::make_shared<Handle>(Handle{handles_.empty() ? 1 : handles_.back()->number + 1}));
-  open_frame_.emplace(runtime_.random() | 1U, 0);
+  handles_.back()->over = std::exchange(spare_, {});
+  const u64 salt = runtime_.random() | 1U;
+  open_frame_.emplace(salt, 0);
+  // Every seat logs the same bytes. Those that share a disk should not all write their zeros at once.
+  zeros_ = {.min_room = zeros_step / 4 + salt % zeros_step};
   start.carried = static_cast<u32>(records.size());
   open_frame_->add(start);
   batches_.clear();
@@ -243,6 +263,7 @@ Extent Log::take_extent_of(const SharedBatch& batch) {
 
 LogMark Log::append(const OrderingRecord& record) {
   add(record);
+  if (!std::holds_alternative<SharedBatch>(record)) frame_has_vote_ = true;
   close_frame_at_ = Time{};
   return ++appended_;
 }
@@ -267,6 +288,7 @@ void Log::close_frame() {
   close_frame_at_ = open_frame_->has_records() ? runtime_.now() + lazy_sync_after : never;
   FrameBuilder next = open_frame_->next();
   writes_.push_back(std::make_shared<Write>(Write{handles_.back(), std::move(*open_frame_), appended_}));
+  writes_.back()->has_vote = std::exchange(frame_has_vote_, false);
   open_frame_ = std::move(next);
 }
 
@@ -283,13 +305,34 @@ void Log::write_next() {
       [&files = files_, write = writes_.front()] {
         return write_frame(files, *write->handle, write->frame, write->ends_start);
       },
-      [this, started = runtime_.now()](const Expected<>& written) {
+      [this, write = writes_.front(), started = runtime_.now()](const Expected<>& written) {
         // After a failed sync nobody can say what the disk holds, so there is no second try.
         if (!written) return runtime_.halt({"cannot write the log: " + written.error().message});
         synced_ = writes_.front()->mark;
         writes_.pop_front();
         writing_ = false;
-        sync_time_ += (runtime_.now() - started - sync_time_) / 16;
+        last_sync_time_ = runtime_.now() - started;
+        sync_time_ += (last_sync_time_ - sync_time_) / 16;
+        if (write->has_vote && write->handle == handles_.back())
+          write_zeros_ahead(write->frame.offset() + write->frame.size());
+      });
+}
+
+// A sync that need not grow the file skips the file system's own bookkeeping. The zeros go out after a lock's
+// sync, when the disk has nothing to do until the next slot's batches. So no vote waits for them, and a
+// replica that does not vote writes none. See journal/log-writes.md.
+void Log::write_zeros_ahead(u64 end) {
+  // With large blocks, that is not worth writing everything twice.
+  const bool are_blocks_large = end - std::exchange(zeros_.last_vote_end, end) > zeros_step / 2;
+  const u64 from = std::max({end, zeros_.end, handles_.back()->over.bytes});
+  if (are_blocks_large || from >= end + zeros_.min_room) return;
+  zeros_.end = from + zeros_step;
+  // No later frame has been handed to that queue, so these cannot fall on one.
+  KEELHOLD_ASSERT(!writing_);
+  runtime_.run(
+      Queue::log, [file = handles_.back()->file, from] { return file->write(from, Bytes(zeros_step)); },
+      [this](const Expected<>& outcome) {
+        if (!outcome) runtime_.halt({"cannot write the log: " + outcome.error().message});
       });
 }
 
@@ -308,7 +351,10 @@ void Log::forget_blocks_above(Height executed) {
 }
 
 void Log::drop_through(Height height) {
-  while (!blocks_.empty() && blocks_.front().block.height <= height) blocks_.pop_front();
+  for (std::size_t dropped = 0; !blocks_.empty() && blocks_.front().block.height <= height; ++dropped) {
+    if (dropped == max_blocks_dropped) return;
+    blocks_.pop_front();
+  }
   // Until the newest file is on disk, the one before it holds the votes.
   if (!is_synced(newest_file_mark_)) return;
   const auto is_needed = [&](const std::shared_ptr<Handle>& handle) {
@@ -317,15 +363,25 @@ void Log::drop_through(Height height) {
   };
   for (auto next = handles_.begin();
        (next = std::find_if_not(next, handles_.end(), is_needed)) != handles_.end();) {
-    runtime_.submit(
-        Queue::bulk_write,
-        [&files = files_, handle = std::move(*next)]() mutable {
-          (void)files.remove(numbered_name(log_prefix, handle->number));  // a leftover only takes room
-          handle.reset();
-        },
-        [] {});
+    retire(std::move(*next));
     next = handles_.erase(next);
   }
+}
+
+void Log::retire(std::shared_ptr<Handle> handle) {
+  // A job that still reads a block from it would find the block changed.
+  const bool is_wanted = !spare_.file && !is_making_spare_ && handle->is_named && handle.use_count() == 1;
+  is_making_spare_ = is_making_spare_ || is_wanted;
+  runtime_.run(
+      Queue::bulk_write,
+      [&files = files_, handle = std::move(handle), is_wanted]() mutable {
+        return remove_or_spare(files, *std::exchange(handle, {}), is_wanted);
+      },
+      [this, is_wanted](Spare spare) {
+        if (!is_wanted) return;
+        is_making_spare_ = false;
+        spare_ = std::move(spare);
+      });
 }
 
 }  // namespace keelhold

@@ -17,12 +17,19 @@ struct ExecutedBlock {
 // A replica's votes and executed blocks, on disk. Whatever is appended while one sync runs shares the next.
 class Log {
  public:
+  // A dropped file, to be written over. A sync that only overwrites changes none of the file system's own
+  // records, and needs no zeros ahead.
+  struct Spare {
+    std::shared_ptr<File> file;
+    u64 bytes = 0;
+  };
+
   // One file. Jobs on Queue::log open it; others use it only for records that are synced.
   struct Handle {
     u64 number = 0;
     std::shared_ptr<File> file;
     bool is_named = false;
-    u64 written_to = 0;
+    Spare over;
     Height highest_block;
     Height start;  // the block that its start names, if read() found the file
   };
@@ -67,6 +74,7 @@ class Log {
   // The disk is far behind: execute no more for now.
   bool is_congested() const;
   Duration sync_time() const { return sync_time_; }
+  Duration last_sync_time() const { return last_sync_time_; }
 
   // Nothing if the block is not held.
   const StoredBlock* find(Height height) const;
@@ -75,7 +83,8 @@ class Log {
   bool is_readable(const StoredBlock& stored) const { return stored.mark <= synced_; }
   // Those below an installed checkpoint stay: this replica's votes have promised that it can serve them.
   void forget_blocks_above(Height executed);
-  // Removes the files that hold nothing above `height`.
+  // Removes the files that hold nothing above `height`, but for one that the next file is written over.
+  // After very many blocks, that takes several calls.
   void drop_through(Height height);
 
   void on_read_failed(const StoredBlock& stored, const Error& error);
@@ -90,6 +99,14 @@ class Log {
     FrameBuilder frame;
     LogMark mark = 0;
     bool ends_start = false;  // once it is written, the file gets its name
+    bool has_vote = false;
+  };
+
+  // Of the newest file.
+  struct Zeros {
+    u64 end = 0;
+    u64 min_room = 0;  // more are written once fewer than this lie ahead
+    u64 last_vote_end = 0;
   };
 
   Expected<> read_file(const std::shared_ptr<Handle>& handle, Votes* votes, GoodFrame& last);
@@ -99,6 +116,8 @@ class Log {
   Extent add_to_frame(const LogRecord& record);
   void close_frame();
   void write_next();
+  void write_zeros_ahead(u64 end);
+  void retire(std::shared_ptr<Handle> handle);
 
   Runtime& runtime_;
   Files& files_;
@@ -109,7 +128,12 @@ class Log {
   // Those in the newest file that have not been executed.
   std::map<std::weak_ptr<const Batch>, Extent, std::owner_less<>> batches_;
 
+  bool is_making_spare_ = false;
+  Spare spare_;
+  Zeros zeros_;
+
   std::optional<FrameBuilder> open_frame_;
+  bool frame_has_vote_ = false;
   Time close_frame_at_ = never;
   std::deque<std::shared_ptr<Write>> writes_;  // the first may be running
   bool writing_ = false;
@@ -117,6 +141,7 @@ class Log {
   LogMark synced_ = 0;
   LogMark newest_file_mark_ = 0;
   Duration sync_time_{};
+  Duration last_sync_time_{};
 };
 
 }  // namespace keelhold

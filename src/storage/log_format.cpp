@@ -13,6 +13,7 @@ constexpr u64 longest_file_bytes = u64{64} * 1024 * mib;
 constexpr std::size_t scan_bytes = 1 * mib;
 constexpr std::size_t bad_frames_max = 64;
 constexpr u64 sector_bytes = 512;
+constexpr u64 page_bytes = 4 * kib;
 // A disk may take seconds over each.
 constexpr std::size_t bad_sectors_max = 64;
 
@@ -150,6 +151,20 @@ ByteView FrameBuilder::finish() {
   encode_at(bytes_.data(), FrameHeader{salt_, offset_, static_cast<u32>(records.size())});
   encode_at(bytes_.data() + checked_header_bytes, checksum_of(bytes_, records));
   return bytes_;
+}
+
+Bytes FrameBuilder::finish_over_old_bytes() {
+  const ByteView frame = finish();
+  const Bytes mark = end_mark(salt_, offset_ + size());
+  const u64 end = offset_ + size() + mark.size();
+  Bytes bytes((end + page_bytes - 1) / page_bytes * page_bytes - offset_);
+  std::ranges::copy(mark, std::ranges::copy(frame, bytes.begin()).out);
+  return bytes;
+}
+
+// It must not begin as a frame does, or it would show a torn frame before it to have been synced.
+Bytes end_mark(u64 salt, u64 offset) {
+  return encode(FrameHeader{~salt, offset});
 }
 
 LogEnd read_frames(File& file, const std::function<bool(ByteView)>& visit, GoodFrame* last) {

@@ -6,6 +6,9 @@
 // A file starts with a LogStart and then all the ordering records that still matter, in one frame unless they
 // are very many. That start is written atomically. So the newest file alone has every vote, and older ones
 // are kept only for their blocks.
+//
+// A file may be written over an old one. Frames of the old one have another salt, and an end mark follows the
+// last new frame.
 
 #include "base/files.hpp"
 #include "consensus/context.hpp"
@@ -24,6 +27,9 @@ struct FrameHeader {
   u32 length = 0;
   Digest checksum{};  // of the fields above and the records
 };
+
+// Stands at `offset` until a frame does. What lies behind it is left from an earlier file.
+Bytes end_mark(u64 salt, u64 offset);
 
 struct LogStart {
   Digest cluster{};
@@ -72,6 +78,8 @@ class FrameBuilder {
 
   // Computes the checksum.
   ByteView finish();
+  // The same, with an end mark, and zeros to the end of a page so that the old page need not be read.
+  Bytes finish_over_old_bytes();
 
  private:
   u64 salt_;

@@ -9,8 +9,9 @@ namespace keelhold {
 // sides of the gap. So a single peer can fill it: only the true blocks lead from the one digest to the other.
 class LogGap {
  public:
-  // It keeps a digest for each block and seat. Peers have a later checkpoint long before a gap is this long.
-  static constexpr u64 most_blocks = 65'536;
+  // It keeps a digest for each block and seat. Peers have a later checkpoint long before a gap is this long,
+  // also with the largest state, whose checkpoints may be 900,000 blocks apart.
+  static constexpr u64 most_blocks = 4'000'000;
 
   LogGap(Seat seats, BlockChain from, BlockChain to);
 

@@ -56,7 +56,8 @@ SharedBatch BatchFetcher::find(const Tip& tip) const {
   return nullptr;
 }
 
-void BatchFetcher::on_missing(std::vector<SharedBatch> held) {
+void BatchFetcher::on_missing(std::vector<SharedBatch> held, bool leads) {
+  leads_ = leads;
   held_ = std::move(held);
   held_bytes_ = bytes_of(held_);
   missing_since_ = std::min(missing_since_, process_.now());
@@ -121,6 +122,7 @@ Time BatchFetcher::poll(Height peers_executed, Height decided_through) {
   notice_short_reply();
   drop_passed_ranges();
   Time wake = ask_for_front(peers_executed);
+  hedge_front(peers_executed);
   ask_ahead(peers_executed, decided_through);
   for (const Request& request : requests_) {
     if (!request.answered_after && !request.is_late) wake = std::min(wake, request.due);
@@ -206,6 +208,21 @@ Time BatchFetcher::ask_for_front(Height peers_executed) {
   return never;
 }
 
+SeatSet BatchFetcher::asked_for_front() const {
+  SeatSet seats;
+  for (const Request& request : requests_) {
+    if (!request.is_late && request.range.contains(front())) seats.set(request.seat);
+  }
+  return seats;
+}
+
+void BatchFetcher::hedge_front(Height peers_executed) {
+  if (!leads_ || missing_since_ == never || process_.now() < retry_at_ || asked_for_front().none()) return;
+  while (asked_for_front().count() < process_.cluster.weak_quorum()) {
+    if (!ask({front(), front() + limits::contents_reply_bytes}, peers_executed)) return;
+  }
+}
+
 // Only as far as the peers' blocks probably go, and only while the lanes do not bring the batches anyway.
 void BatchFetcher::ask_ahead(Height peers_executed, Height decided_through) {
   if (front() > needed_at_ + limits::contents_reply_bytes) is_fetching_ = false;
@@ -258,7 +275,8 @@ bool BatchFetcher::ask(Range range, Height peers_executed) {
 
 // The least busy seat, and of those the quickest. If all rest, the one that has wasted least. Then in turn
 // among that seat's links. Were links judged, a faulty seat would make a new one for each request.
-std::optional<PeerId> BatchFetcher::choose_source(Height at_least, bool may_be_resting) {
+std::optional<PeerId> BatchFetcher::choose_source(Height at_least, bool is_front) {
+  const SeatSet asked = is_front ? asked_for_front() : SeatSet();
   std::optional<std::tuple<bool, Duration, Time, std::size_t, Duration, Seat, bool, PeerId>> best;
   for (const auto& [id, peer] : peers_.all()) {
     const Seat seat = peer.lease.terms.seat;
@@ -267,7 +285,7 @@ std::optional<PeerId> BatchFetcher::choose_source(Height at_least, bool may_be_r
       return one.seat == seat && !one.answered_after && !one.is_late;
     }));
     const bool rests = is_resting(source);
-    if (peer.executed < at_least || awaited >= limits::replies_at_once || (rests && !may_be_resting))
+    if (peer.executed < at_least || awaited >= limits::replies_at_once || (rests && !is_front) || asked[seat])
       continue;
     const std::tuple rank(rests, rests ? source.wasted : Duration{}, rests ? source.failed_at : Time{},
                           awaited, source.last_reply_time, seat, id <= source.last_link, id);

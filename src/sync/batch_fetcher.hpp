@@ -16,6 +16,7 @@ namespace keelhold {
 // The ranges from there on are asked of several seats at once, the quickest first. A reply is checked when
 // the front reaches it. A seat whose reply is late, or lacks a batch, rests, and its ranges go to others. So
 // a faulty seat can hold up the front about once in a rest, while the ranges behind it go on arriving.
+// A leader would be deposed in that time, so it asks f + 1 seats for the front at once.
 class BatchFetcher {
  public:
   BatchFetcher(const Process& process, const ReplicaPeers& peers)
@@ -25,7 +26,7 @@ class BatchFetcher {
   SharedBatch find(const Tip& tip) const;
 
   // Of the next block: the batches that come before the first missing one, or all of them.
-  void on_missing(std::vector<SharedBatch> held);
+  void on_missing(std::vector<SharedBatch> held, bool leads = false);
   void on_found(const std::vector<SharedBatch>& batches);
   void on_executed(Height height);
 
@@ -78,9 +79,11 @@ class BatchFetcher {
   void drop_passed_ranges();
   Range first_gap(u64 from) const;
   Time ask_for_front(Height peers_executed);
+  SeatSet asked_for_front() const;
+  void hedge_front(Height peers_executed);
   void ask_ahead(Height peers_executed, Height decided_through);
   bool ask(Range range, Height peers_executed);
-  std::optional<PeerId> choose_source(Height at_least, bool may_be_resting);
+  std::optional<PeerId> choose_source(Height at_least, bool is_front);
 
   const Process& process_;
   const ReplicaPeers& peers_;
@@ -89,6 +92,7 @@ class BatchFetcher {
   u64 mean_block_bytes_ = limits::least_block_bytes;
   u64 needed_at_ = 0;  // the front, when fetching was last needed
   bool is_fetching_ = false;
+  bool leads_ = false;
 
   Time missing_since_ = never;
   Time retry_at_;                  // after a reply that brought nothing

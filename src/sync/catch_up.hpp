@@ -27,7 +27,9 @@ class CatchUp {
   SharedBatch find(const Tip& tip) const { return batches_.find(tip); }
   // The next block is decided, but a batch of it is missing. `held` are those that follow that one. The
   // block's tips vouch for them, so they are kept, and only the rest is asked for.
-  void on_batches_missing(std::vector<SharedBatch> held = {}) { batches_.on_missing(std::move(held)); }
+  void on_batches_missing(std::vector<SharedBatch> held = {}, bool leads = false) {
+    batches_.on_missing(std::move(held), leads);
+  }
   // It has them all now. While it is being executed, those of later blocks must be kept.
   void on_batches_found(const std::vector<SharedBatch>& batches) { batches_.on_found(batches); }
 

@@ -15,11 +15,12 @@ class ReplicaPeers {
     std::optional<Height> executed;
     std::vector<CheckpointName> checkpoints;
     bool unfit = false;
+    Time linked_at;
   };
 
   ReplicaPeers(const Cluster& cluster, PeerLinks& links) : cluster_(cluster), links_(links) {}
 
-  void add(PeerId id, const Lease& lease) { peers_[id] = Peer{lease}; }
+  void add(PeerId id, const Lease& lease, Time now = {}) { peers_[id] = {.lease = lease, .linked_at = now}; }
   void remove(PeerId id) { peers_.erase(id); }
   Peer* find(PeerId id);
   const std::map<PeerId, Peer>& all() const { return peers_; }

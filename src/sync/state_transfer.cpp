@@ -9,6 +9,10 @@ constexpr Duration least_patience = 50ms;
 // An honest source with a damaged disk also sends bad pieces, and may be the only one with the others.
 constexpr Duration rest_after_bad_piece = 500ms;
 constexpr int patiences_until_lost = 10;
+// Turning to a newer checkpoint throws away nearly all that has come. This is less than fetching it took.
+constexpr Duration wait_per_fetched_piece = 1ms;
+// Pieces are written in order. So an overdue one is asked for again after this many others, and not last.
+constexpr u64 requests_until_repeated = 128;
 
 }  // namespace
 
@@ -36,6 +40,7 @@ void StateTransfer::on_manifest(const Manifest& manifest) {
     Wanted& piece = pieces_[index];
     if (piece.digest != manifest.pieces[index]) piece = Wanted{manifest.pieces[index]};
     if (piece.pages) ++fetched_;
+    piece.turn = requests_ + index - fetched_;
   }
 }
 
@@ -49,7 +54,8 @@ void StateTransfer::on_piece(PeerId from, const Piece& piece) {
   if (!pages) {
     process_.runtime.warn("a source sent a false piece of checkpoint {}", target_.height);
     source->second.rests_until = process_.now() + rest_after_bad_piece;
-    wanted.asked_at = wanted.overdue_at = {};
+    wanted.turn = 0;
+    wanted.overdue_at = {};
     met_damage_ = true;
     return;
   }
@@ -69,7 +75,12 @@ void StateTransfer::on_own_pieces(const Manifest& manifest, std::vector<std::opt
 }
 
 bool StateTransfer::is_stalled() const {
-  return process_.now() > progress_at_ + 2 * patiences_until_lost * patience();
+  const Duration limit = 2 * patiences_until_lost * patience() + pieces_fetched() * wait_per_fetched_piece;
+  return !is_complete() && process_.now() > progress_at_ + limit;
+}
+
+const Snapshot* StateTransfer::pages_of(std::size_t piece) const {
+  return has_manifest_ && piece < pieces_.size() && pieces_[piece].pages ? &*pieces_[piece].pages : nullptr;
 }
 
 Snapshot StateTransfer::take_pages() {
@@ -100,17 +111,17 @@ void StateTransfer::ask(PeerId id, Source& source) {
   std::erase_if(source.asked,
                 [&](const auto& ask) { return ask.second + patiences_until_lost * patience() < now; });
   while (source.asked.size() < requests_per_source && source.rests_until <= now) {
-    // The missing piece that was asked for longest ago, or never.
     std::optional<u32> best;
     for (u32 index = 0; index < pieces_.size(); ++index) {
       const Wanted& piece = pieces_[index];
       const bool is_awaited = piece.overdue_at != never && now < piece.overdue_at;
       if (piece.pages || is_awaited || source.asked.contains(index)) continue;
-      if (!best || piece.asked_at < pieces_[*best].asked_at) best = index;
+      if (!best || piece.turn < pieces_[*best].turn) best = index;
     }
     if (!best) return;
     Wanted& piece = pieces_[*best];
-    piece.asked_at = source.asked[*best] = now;
+    piece.turn = ++requests_ + requests_until_repeated;
+    source.asked[*best] = now;
     piece.overdue_at = std::min(piece.overdue_at, now + patience());
     peers_.send(id, FetchPiece{target_, *best});
   }

@@ -28,6 +28,8 @@ class StateTransfer {
   // Some piece has come damaged, or none has come at all: an older checkpoint may be in better shape.
   bool looks_hopeless() const { return met_damage_ || fetched_ == 0 || !has_manifest_; }
   bool is_complete() const { return has_manifest_ && fetched_ == pieces_.size(); }
+  // Null until it has come.
+  const Snapshot* pages_of(std::size_t piece) const;
   Snapshot take_pages();
 
   u32 pieces_fetched() const { return static_cast<u32>(fetched_); }
@@ -39,7 +41,7 @@ class StateTransfer {
   struct Wanted {
     Digest digest{};
     std::optional<Snapshot> pages;
-    Time asked_at;
+    u64 turn = 0;             // the lowest is asked for first
     Time overdue_at = never;  // from then on, every source may be asked. Nothing puts it off
   };
 
@@ -59,6 +61,7 @@ class StateTransfer {
   Time manifest_asked_at_;
   std::vector<Wanted> pieces_;
   std::size_t fetched_ = 0;
+  u64 requests_ = 0;
   std::map<PeerId, Source> sources_;
   Time progress_at_;
 };

@@ -126,8 +126,18 @@ Supplier::Customer& Supplier::customer_of(const Lease& lease) {
 }
 
 void Supplier::on_fetch(PeerId from, const Lease& lease, const Fetch& fetch) {
+  if (const auto* contents = std::get_if<FetchContents>(&fetch))
+    fetches_from_[from] = std::max(fetches_from_[from], contents->first);
   auto& waiting = customer_of(lease).waiting;
   if (waiting.size() < most_waiting) waiting.emplace_back(from, fetch);
+}
+
+// By its own word. A process's state never goes back, and the word lasts no longer than the link.
+bool Supplier::has_executed(PeerId peer, Height height) const {
+  const auto known = peers_.all().find(peer);
+  const auto fetching = fetches_from_.find(peer);
+  return (known != peers_.all().end() && known->second.executed >= height) ||
+         (fetching != fetches_from_.end() && fetching->second > height);
 }
 
 bool Supplier::may_serve(const Customer& customer) const {
@@ -158,6 +168,7 @@ std::optional<Height> Supplier::in_use() const {
 
 Time Supplier::poll() {
   Time wake = never;
+  std::erase_if(fetches_from_, [&](const auto& entry) { return !peers_.all().contains(entry.first); });
   std::erase_if(customers_, [&](const auto& entry) {
     const Customer& customer = entry.second;
     return customer.waiting.empty() && customer.reading == 0 &&
@@ -184,10 +195,10 @@ Time Supplier::poll() {
 void Supplier::serve(PeerId peer, Customer& customer, const FetchBlocks& fetch) {
   Blocks reply;
   std::size_t bytes = 0;  // a block grows with the lanes in it
-  for (Height height = fetch.first;
-       reply.blocks.size() < CatchUp::blocks_per_reply && bytes < limits::peer_message_bytes / 2; ++height) {
-    const Log::StoredBlock* stored = log_.find(height);
+  for (u64 index = 0; index < CatchUp::blocks_per_reply && bytes < limits::peer_message_bytes / 2; ++index) {
+    const Log::StoredBlock* stored = log_.find(fetch.first + index);
     if (stored == nullptr) break;
+    if (has_executed(peer, stored->block.height)) continue;
     reply.blocks.push_back(stored->block);
     bytes += encoded_size(stored->block);
   }
@@ -208,7 +219,9 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchContents& fetch
     const auto& batches = stored->batches;
     std::size_t end = batches.size() - next.second;
     for (; end > 0 && offset < fetch.offset; ++next.second) offset += batches[--end].size;
-    if (end > 0 && offset < stop) {
+    if (has_executed(peer, next.first)) {
+      while (end > 0) offset += batches[--end].size;
+    } else if (end > 0 && offset < stop) {
       if (!log_.is_readable(*stored)) break;
       if (end < batches.size()) cost += batches[end].size;  // it is read to check the one before it
       std::size_t begin = end;
@@ -235,7 +248,7 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchContents& fetch
 
 void Supplier::serve(PeerId peer, Customer& customer, const FetchManifest& fetch) {
   const auto file = checkpoints_.find(fetch.checkpoint);
-  if (!file) return;
+  if (!file || has_executed(peer, fetch.checkpoint.height)) return;
   note_use(customer, fetch.checkpoint.height);
   charge(customer, encoded_size(file->manifest()));
   peers_.send(peer, file->manifest());
@@ -243,7 +256,8 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchManifest& fetch
 
 void Supplier::serve(PeerId peer, Customer& customer, const FetchPiece& fetch) {
   auto file = checkpoints_.find(fetch.checkpoint);
-  if (!file || fetch.index >= file->manifest().pieces.size()) return;
+  if (!file || fetch.index >= file->manifest().pieces.size() || has_executed(peer, fetch.checkpoint.height))
+    return;
   note_use(customer, fetch.checkpoint.height);
   const bool is_again = customer.has_had(fetch, file->manifest().pieces.size());
   const std::size_t price = is_again ? times_dearer_again : times_dearer_in_pieces;

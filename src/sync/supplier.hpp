@@ -12,7 +12,7 @@ namespace keelhold {
 // it, so that it can finish while checkpoints move on.
 //
 // An honest replica rarely asks for anything twice, so that costs many times more. Over time a faulty one
-// then gets little more than the cluster writes.
+// then gets little more than the cluster writes. Nobody is sent what it has said that it has executed.
 class Supplier {
  public:
   using Fetch = std::variant<FetchBlocks, FetchContents, FetchManifest, FetchPiece>;
@@ -72,6 +72,7 @@ class Supplier {
   static Reply read_contents(const std::vector<BlockPart>& parts, u8 slot);
   static Reply read_piece(const CheckpointFile& file, const FetchPiece& fetch);
   Customer& customer_of(const Lease& lease);
+  bool has_executed(PeerId peer, Height height) const;
   bool may_serve(const Customer& customer) const;
   void charge(Customer& customer, std::size_t bytes) const;
   void charge_time(Customer& customer, Time started) const;
@@ -87,6 +88,7 @@ class Supplier {
   Log& log_;
   Checkpoints& checkpoints_;
   std::map<std::pair<Seat, PublicKey>, Customer> customers_;
+  std::map<PeerId, Height> fetches_from_;  // each FetchContents names the next block that its sender executes
 };
 
 }  // namespace keelhold

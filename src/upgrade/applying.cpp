@@ -16,6 +16,7 @@
 #include "os/threads.hpp"
 #include "storage/checkpoint_file.hpp"
 #include "storage/first_disk.hpp"
+#include "upgrade/default_notes.hpp"
 #include "upgrade/proposal.hpp"
 #include "warden/shell/office.hpp"
 #include "witness/copy_files.hpp"
@@ -121,6 +122,9 @@ class Applier {
         return in_context(home.path.string(), checked.error());
     }
     KEELHOLD_TRY(find_segments(choices));
+    const auto default_books = read_default_notes(cluster_, directory_);
+    KEELHOLD_TRY(default_books);
+    remove_leftovers_of(directory_.root() / default_books_name);
     for (const fs::path& file : {directory_.plan(), directory_.upgrade_motion()}) remove_leftovers_of(file);
     for (const Home& home : homes_) {
       for (const fs::path& file : {home.config_file, home.path / mark_name}) remove_leftovers_of(file);
@@ -131,6 +135,9 @@ class Applier {
       KEELHOLD_TRY(set_aside(directory_.root(), {directory_.images().filename()}));
       KEELHOLD_TRY(
           import_images(cluster_, motion_.approval(), roles(), handout_.images(), directory_.images()));
+      // Only a trial has the gateways' keys. Any other directory cannot know the default books.
+      if (fs::exists(directory_.gateway_keys()))
+        KEELHOLD_TRY(store_default_books(directory_.root(), *default_books));
       KEELHOLD_TRY(store_motion(motion_, directory_.upgrade_motion()));
     }
     KEELHOLD_TRY(fill_stores());

@@ -1,7 +1,6 @@
 #include "upgrade/conversion.hpp"
 
 #include "execution/state_machine.hpp"
-#include "protocol/limits.hpp"
 #include "storage/checkpoint_file.hpp"
 #include "warden/window.hpp"
 
@@ -12,35 +11,29 @@ namespace {
 constexpr u64 serial_step = 100'000'000;
 
 // The one place where the old ledger becomes the one that replicas execute. No id is open any more.
-Expected<Ledger> convert_ledger(TreeShape shape, const format1::Ledger& old) {
-  PagedTable<Account, Account::encoded_bytes> accounts;
-  for (const auto& [balance, newest_entry, institution] : old.accounts)
-    accounts.push_back({balance, newest_entry, institution});
-  PagedTable<format1::Gateway, 93> gateways;
-  PagedTable<u64> spent_ids;
-  for (const format1::Gateway& gateway : old.gateways) gateways.push_back(gateway);
-  while (spent_ids.size() < old.gateways.size() * limits::id_window / 64) spent_ids.push_back(0);
-  Snapshot pages;
-  accounts.share_into(pages);
-  gateways.share_into(pages);
-  spent_ids.share_into(pages);
-
-  UnreadPages unread(pages);
-  auto new_accounts = Accounts::restore(old.accounts.size(), old.money, old.journal.size(), unread);
-  KEELHOLD_TRY(new_accounts);
-  auto new_gateways = Gateways::restore(old.gateways.size(), unread);
-  KEELHOLD_TRY(new_gateways);
-  OpenPages roots(shape);
+Expected<Ledger> convert_ledger(const Cluster& cluster, const format1::Ledger& old, Time time) {
+  Format1State state{.journal_size = old.journal.size(),
+                     .next_serial = old.next_serial,
+                     .era = old.era,
+                     .time = time,
+                     .institutions = cluster.genesis().opening.institutions,
+                     .accounts = old.accounts.size()};
+  state.account = [&](AccountId number) {
+    const auto& [balance, newest_entry, institution] = old.accounts[number];
+    return Format1Account{balance, newest_entry, institution};
+  };
+  for (const format1::Gateway& gateway : old.gateways) {
+    const Format1Book book{.last_id = gateway.next_id - 1,
+                           .last_payment = std::max<TransferId>(gateway.kept_below, 1) - 1,
+                           .last_origin = gateway.last_origin};
+    state.gateways.push_back({gateway.key, gateway.institution, gateway.revoked, gateway.admissions, book});
+  }
+  OpenPages roots{TreeShape(cluster)};
   while (roots.sealed() < old.journal.segment_roots.size())
     roots.add(old.journal.segment_roots.leaf(roots.sealed()));
   Journal journal(std::move(roots));
-  for (codec::Reader tail(old.journal.tail); !tail.at_end();) {
-    JournalEntry entry;
-    if (!tail.read(entry)) return failure("the old journal has a malformed entry");
-    journal.append(entry);
-  }
-  return Ledger(std::move(*new_accounts), std::move(*new_gateways), std::move(journal), old.next_serial,
-                old.era);
+  journal.append(old.journal.tail);
+  return Ledger::after(cluster, state, std::move(journal));
 }
 
 // As much as the window of vulnerability needs.
@@ -84,7 +77,7 @@ Expected<FirstState> convert_state(const Cluster& cluster, format1::Ending endin
   format1::Ledger& old = ending.state.ledger();
   for (GatewayId gateway = 0; gateway < old.gateways.size(); ++gateway)
     old.raise_floor(gateway, old.gateways[gateway].next_id, terms.last.time);
-  auto ledger = convert_ledger(TreeShape(cluster), old);
+  auto ledger = convert_ledger(cluster, old, time);
   KEELHOLD_TRY(ledger);
   Roster roster;
   for (Seat seat = 0; seat < cluster.seats(); ++seat) roster.push_back(terms.first_incarnation_of(seat));

@@ -11,6 +11,8 @@ constexpr std::size_t max_old_transfers = 8;
 constexpr Duration min_walk_gap = 1ms;
 constexpr Duration max_walk_gap = 100ms;
 constexpr Duration retry_gap = 1s;
+// 2 s for a segment of the usual size. See journal/taking-turns-at-a-segment.md.
+constexpr Duration max_stagger_per_entry = 30us;
 constexpr Duration survey_gap = 30s;
 constexpr std::size_t max_noted_gaps = 256;
 // One no could be from sources that were each a moment behind.
@@ -25,7 +27,7 @@ Time StoreFiller::poll(SegmentNumber unsafe_from) {
   has_news_ = has_news_ || sealed != walked_sealed_;
   if (const Time due = last_walk_ + (has_news_ ? min_walk_gap : max_walk_gap); now < due) return due;
   last_walk_ = now;
-  walked_sealed_ = sealed;
+  if (std::exchange(walked_sealed_, sealed) != sealed) on_sealed(now);
   has_news_ = false;
   unsafe_from_ = std::min(unsafe_from, sealed);
 
@@ -42,6 +44,15 @@ Time StoreFiller::poll(SegmentNumber unsafe_from) {
     visit_all(nodes, {{0, unsafe_from_}, true, is_sound ? max_old_transfers : 1});
   // A fetch that found no source ends at the fetcher's next poll.
   return now + (parts_.fetcher.under_way() > downloads ? min_walk_gap : max_walk_gap);
+}
+
+// All seats hear of a segment at once. If all stored it at once, every quorum would be busy in that moment.
+// So they take turns, over the time that the segment took to fill.
+void StoreFiller::on_sealed(Time now) {
+  const Duration stagger =
+      std::min(now - std::exchange(last_sealed_, now),
+               max_stagger_per_entry * static_cast<Duration::rep>(shape_.segment_entries()));
+  newest_due_ = now + stagger * parts_.seat / parts_.cluster.seats();
 }
 
 // Look-ups need these, so they do not wait behind a refill.
@@ -81,6 +92,7 @@ bool StoreFiller::visit(const TreeNode& node, const Pass& pass) {
   const MerkleTree* page = parts_.tree.page(node.id);
   if (page == nullptr) {
     if (!is_idle(node.id) || !parts_.fetcher.may_fetch(node.id)) return true;
+    if (node.id == NodeId{0, walked_sealed_ - 1} && parts_.runtime.now() < newest_due_) return true;
     if (may_transfer()) fetch(node);
     return !must_wait;
   }
@@ -199,6 +211,7 @@ Offer StoreFiller::offer_for(ObjectKind kind, NodeId node) const {
 void StoreFiller::fetch(const TreeNode& node) {
   tasks_[node.id].is_busy = true;
   ++transfers_;
+  tasks_[node.id].was_unchecked = node.id.level == 0 && parts_.fetcher.trusts_own_replica();
   // The path is taken now, since pages may close above the node meanwhile.
   Offer begun = offer_for(node.id.level == 0 ? ObjectKind::segment : ObjectKind::page, node.id);
   parts_.fetcher.fetch(node, [this, node, offer = std::move(begun)](SegmentFetcher::Outcome outcome) mutable {
@@ -282,6 +295,10 @@ void StoreFiller::on_refused(NodeId node, const OfferResult& result) {
   } else if (result.status == Status::refused) {
     parts_.runtime.warn("the checker refuses {}: {}", to_string(node), result.cause);
     task.not_before = node.level == 0 ? parts_.runtime.now() + survey_gap : again;
+    if (task.was_unchecked) {
+      parts_.fetcher.trust_own_replica(false);
+      task.not_before = {};
+    }
     // The checker may miss a child that the cover has.
     if (node.level > 0) parts_.cover.remove({shape_.first_segment(node), shape_.end_segment(node)});
   } else {

@@ -18,6 +18,7 @@ class StoreFiller {
  public:
   struct Parts {
     const Cluster& cluster;
+    Seat seat;
     Runtime& runtime;
     StoredHistory& stored;
     Intake& intake;
@@ -28,7 +29,9 @@ class StoreFiller {
     StoreHealth& health;
   };
 
-  explicit StoreFiller(const Parts& parts) : parts_(parts), shape_(parts.cluster) {}
+  explicit StoreFiller(const Parts& parts) : parts_(parts), shape_(parts.cluster) {
+    parts.fetcher.trust_own_replica(true);
+  }
 
   // First what replicas wait for, from `unsafe_from` on; then the rest, the newest first.
   Time poll(SegmentNumber unsafe_from);
@@ -48,6 +51,7 @@ class StoreFiller {
   struct Task {
     bool is_busy = false;
     bool was_probed = false;
+    bool was_unchecked = false;  // its last fetch trusted the seat's replica
     bool has_page = false;
     bool has_index = false;  // which is not believed
     u8 denials = 0;          // fetches in a row that enough seats have answered with no
@@ -68,6 +72,7 @@ class StoreFiller {
     std::size_t max_transfers = 0;
   };
 
+  void on_sealed(Time now);
   bool survey();
   void survey_below_indexes();
   // Both return false once the pass can start nothing more.
@@ -98,6 +103,8 @@ class StoreFiller {
   SegmentNumber walked_sealed_ = 0;
   bool has_news_ = true;
   Time last_walk_;
+  Time last_sealed_;
+  Time newest_due_;  // when this seat takes the newest segment
   Time writes_resume_;
   Time next_survey_;
   bool trusts_indexes_ = true;

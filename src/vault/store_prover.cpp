@@ -176,7 +176,9 @@ Time StoreProver::scrub() {
   const Duration length = std::max({Duration(bytes * 1'000'000 / duties_.scrub_bytes_per_second),
                                     duties_.period / static_cast<Duration::rep>(slots), Duration(1)});
   const Time now = parts_.runtime.now();
-  const auto present = static_cast<u64>(now.time_since_epoch() / length);
+  // The seats take turns within a slot.
+  const Time zero(length * parts_.seat / parts_.cluster.seats());
+  const auto present = static_cast<u64>((now - zero) / length);
   if (std::exchange(slot_length_, length) != length || next_slot_ + 1 + max_scrub_lag / length < present)
     next_slot_ = present;
   while (next_slot_ <= present && scrubs_ < max_scrubs) {
@@ -196,7 +198,7 @@ Time StoreProver::scrub() {
     });
   }
   if (scrubs_ == max_scrubs) return never;
-  return std::max(Time(length * static_cast<Duration::rep>(next_slot_)), now + min_scrub_wake);
+  return std::max(zero + length * static_cast<Duration::rep>(next_slot_), now + min_scrub_wake);
 }
 
 }  // namespace keelhold

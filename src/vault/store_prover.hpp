@@ -23,6 +23,7 @@ class StoreProver {
   StoreProver(const StoreFiller::Parts& parts, StoreFiller& filler, const VaultDuties& duties);
 
   void suspect(NodeId node);
+  void on_flaw(const Flaw& flaw);
   Time poll(const std::optional<SafeMarks>& marks);
 
   // The run of confirmed segments that begins there.
@@ -46,7 +47,6 @@ class StoreProver {
   // The pages that the segment closes, the lowest first.
   std::vector<NodeId> closed_by(SegmentNumber segment) const;
   void prove(std::vector<Target> targets, bool syncs, std::function<void(bool)> done);
-  void on_flaw(const Flaw& flaw);
 
   bool confirm_next(SegmentRange range);
   void check_suspect();

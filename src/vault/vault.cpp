@@ -7,8 +7,10 @@ namespace {
 
 constexpr Duration tick = 100ms;
 // An emptied store refills from the other 3f seats.
-constexpr SegmentServer::Rates serving_rates{
-    .bytes_per_second = 128 * mib, .bytes_per_second_for_own_seat = 512 * mib, .look_ups_per_second = 20'000};
+constexpr SegmentServer::Rates serving_rates{.bytes_per_second = 128 * mib,
+                                             .bytes_per_second_for_own_seat = 512 * mib,
+                                             .look_ups_per_second = 20'000,
+                                             .times_dearer_for_replicas = 20};
 // A segment counts as missing once the vault has known of it for one or two of these.
 constexpr Duration time_to_store = 3s;
 // So that a young store's first segments, which are on their way, are no loss.
@@ -37,9 +39,11 @@ Vault::Vault(const Cluster& cluster, Seat seat, const VaultDuties& duties, Runti
               }}),
       fetcher_(cluster, seat, runtime, peers, neighbours_, local_),
       server_(cluster, seat, runtime, peers, neighbours_, local_, serving_rates),
-      parts_{cluster, runtime, stored_, intake, tree_, top_, cover_, fetcher_, health_},
+      parts_{cluster, seat, runtime, stored_, intake, tree_, top_, cover_, fetcher_, health_},
       filler_(parts_),
       prover_(parts_, filler_, duties),
+      census_(parts_, store, prover_, duties.counted_below),
+      checkpoints_(cluster, seat, duties.period, runtime, peers, neighbours_, intake),
       announcer_(peers, neighbours_) {}
 
 void Vault::on_peer_up(PeerId peer, const Lease& lease) {
@@ -59,6 +63,7 @@ void Vault::on_peer_message(PeerId peer, PeerMessage message) {
                  [&](const LookUp& request) { server_.on_request(peer, request); },
                  [&](const Roots& reply) { fetcher_.on_reply(peer, reply); },
                  [&](const Chunks& reply) { fetcher_.on_reply(peer, reply); },
+                 [&](const AboutCheckpoint& about) { checkpoints_.on_message(peer, about.message); },
                  [](const FetchTop& /*for replicas*/) {},
                  [](const LookedUp& /*for replicas*/) {},
              },
@@ -87,7 +92,8 @@ Time Vault::poll() {
   const auto marks = safe_marks();
   const Time wake =
       std::min({now + tick, top_.poll(), fetcher_.poll(), filler_.poll(marks ? marks->by_weak_quorum : 0),
-                prover_.poll(marks), server_.poll()});
+                prover_.poll(marks), server_.poll(), checkpoints_.poll(),
+                filler_.has_surveyed() ? census_.poll() : never});
   note_sealed(now);
   VaultHoldings holdings{.offered = {0, cover_.end()}};
   if (marks) {
@@ -110,7 +116,10 @@ VaultReport Vault::report() const {
           .scrubbed = prover_.scrubbed(),
           .damaged = first_few(filler_.damaged()),
           .lost = first_few(filler_.lost()),
-          .trouble = health_.trouble()};
+          .trouble = health_.trouble(),
+          .census = census_.state(),
+          .counted_below = census_.counted_below(),
+          .has_checkpoint = checkpoints_.has_checkpoint()};
 }
 
 }  // namespace keelhold

@@ -2,7 +2,8 @@
 
 #include "history/announcer.hpp"
 #include "history/segment_server.hpp"
-#include "vault/store_prover.hpp"
+#include "vault/checkpoint_copier.hpp"
+#include "vault/store_census.hpp"
 
 namespace keelhold {
 
@@ -40,6 +41,8 @@ class Vault final : public PeerLogic {
   StoreFiller::Parts parts_;
   StoreFiller filler_;
   StoreProver prover_;
+  StoreCensus census_;
+  CheckpointCopier checkpoints_;
   Announcer<VaultHoldings> announcer_;
 
   // How many segments were sealed at two recent moments, the earlier first.

@@ -3,10 +3,6 @@
 namespace keelhold {
 namespace {
 
-// For a door to serve while the cluster does, before its host is suspected.
-constexpr Duration serve_timeout = 15s;
-// A door that lasted this long did not fail because of how it started.
-constexpr Duration stable_run = 10s;
 // Longer than it takes to replace a door that has crashed.
 constexpr Duration alarm_delay = 5s;
 // Before a door is moved back to an address in the genesis file, and between such attempts.
@@ -54,37 +50,25 @@ void DoorKeeper::tend(u16 door) {
   const Time now = runtime_.now();
   Health& health = health_[door];
   Processes processes = processes_of(door);
-  if (!watch_.can_commit() || (!processes.empty() && serves(*processes.back()))) health.served = now;
-  health.served = std::min(health.served, now);
-  health.started = std::min(health.started, now);
-
-  for (DoorBay* bay : processes) {
-    const bool is_newest = bay == processes.back();
-    const std::optional<std::string> fault = fault_of(*bay, is_newest);
-    if (!fault) continue;
-    runtime_.warn("giving up on incarnation {} of door {}: {}", bay->disk.incarnation, door, *fault);
-    if (is_newest) {
-      health.failures = health.served < bay->disk.created + stable_run ? health.failures + 1 : 0;
-      if (pool_.condition(bay->disk) == Condition::running) failed_to_serve_[bay->disk.place.host] = now;
-      health.trouble = *fault;
-      std::erase(health.failed_on, bay->disk.place.host);
-      health.failed_on.insert(health.failed_on.begin(), bay->disk.place.host);
-      health.served = now;
-    }
-    pool_.wipe(bay->disk);
+  std::vector<Disk*> disks;
+  for (DoorBay* bay : processes) disks.push_back(&bay->disk);
+  const bool newest_serves = !processes.empty() && serves(*processes.back());
+  if (const auto failed = drop_failed(fmt::format("door {}", door), disks, newest_serves, health)) {
+    if (failed->was_running) failed_to_serve_[failed->host] = now;
+    std::erase(failed_on_[door], failed->host);
+    failed_on_[door].insert(failed_on_[door].begin(), failed->host);
   }
 
   processes = processes_of(door);
   if (processes.size() > 1) return retire(*processes.front(), *processes.back());
   // Its successor was lost while it drained, so it takes its gateways back.
   if (!processes.empty()) processes.front()->drain_ends.reset();
-  const bool may_retry = health.failures == 0 || now >= health.started + retry_delay(health.failures - 1);
-  if (!may_retry) return;
+  if (!may_retry(health)) return;
   if (processes.empty() || is_due(*processes.front())) return start(door);
   const std::optional<HostId> home = host_to_return_to();
   if (!home) return;
   last_return_ = now;
-  std::erase(health.failed_on, *home);
+  std::erase(failed_on_[door], *home);
   start(door);
 }
 
@@ -103,40 +87,30 @@ std::optional<HostId> DoorKeeper::host_to_return_to() const {
   return {};
 }
 
-std::optional<std::string> DoorKeeper::fault_of(const DoorBay& bay, bool is_newest) const {
-  const Condition condition = pool_.condition(bay.disk);
-  // A door on a silent host may well be serving, so it is kept until another does: see is_due().
-  const bool is_successor = processes_of(bay.door).front() != &bay;
-  if (is_lost(condition) ||
-      (condition == Condition::unreachable && (is_successor || pool_.lease_has_ended(bay.disk))))
-    return pool_.trouble(bay.disk);
-  if (is_newest && condition != Condition::unreachable &&
-      runtime_.now() > health_[bay.door].served + serve_timeout)
-    return "it does not serve";
-  return {};
+// A door that lies about its callers gains a few seconds, within its lease.
+Duration DoorKeeper::drain_for(const Disk& door) const {
+  const DoorReport* report = pool_.door_report(door);
+  if (report == nullptr || !door.grant) return schedule_.drain();
+  return schedule_.door_drain(report->callers, door.grant->lease.terms.expires - runtime_.now());
 }
 
 // The predecessor is given time, and is never asked whether that was enough.
 void DoorKeeper::retire(DoorBay& old, const DoorBay& successor) {
   const Time now = runtime_.now();
-  if (!old.drain_ends && serves(successor)) old.drain_ends = now + schedule_.drain();
+  if (!old.drain_ends && serves(successor)) old.drain_ends = now + drain_for(old.disk);
   if (now < old.drain_ends.value_or(never)) return;
   runtime_.info("incarnation {} of door {} has replaced {}", successor.disk.incarnation, old.door,
                 old.disk.incarnation);
   pool_.wipe(old.disk);
   ++state_.doors.rebuilds;
   health_[old.door].failures = 0;
-  health_[old.door].failed_on.clear();
+  failed_on_[old.door].clear();
 }
 
 bool DoorKeeper::is_due(const DoorBay& bay) const {
   const Disk& disk = bay.disk;
-  if (pool_.condition(disk) == Condition::unreachable) return true;
-  if (!disk.grant) return false;
-  // The lease ends before the turn only if the schedule has changed since it was signed.
-  const Time turn = std::min(schedule_.door_turn_after(bay.door, disk.created),
-                             disk.grant->lease.terms.expires - schedule_.slack() / 2);
-  return runtime_.now() >= turn || disk.incarnation <= state_.doors.due_up_to;
+  return DisklessKeeper::is_due(disk, schedule_.door_turn_after(bay.door, disk.created)) ||
+         (disk.grant && disk.incarnation <= state_.doors.due_up_to);
 }
 
 void DoorKeeper::start(u16 door) {
@@ -154,18 +128,11 @@ void DoorKeeper::start(u16 door) {
   if (!is_in_genesis(*place) && std::ranges::count_if(bays, stays_found) == 1 &&
       std::ranges::any_of(bays, is_own) && std::ranges::any_of(bays, is_being_freed))
     return;
-  Health& health = health_[door];
   const Processes running = processes_of(door);
-  const std::string shunned = running.empty() ? health.last_variant : running.front()->disk.variant;
-  health.last_variant =
-      pool_.variant_after(place->host, health.failures > 0 ? health.last_variant : shunned, shunned);
-  health.started = health.served = runtime_.now();
-
-  Incarnation& last = state_.doors.last_incarnation;
-  last = std::max(last, start_of_term(state_.term)) + 1;
-  pool_.start(state_.doors.bays.emplace_back(DoorBay{{last, *place}, door}).disk, health.last_variant);
-  runtime_.info("starting incarnation {} of door {}: {} on {}", last, door, health.last_variant,
-                settings_.hosts[place->host].name);
+  const std::string variant = running.empty() ? "" : running.front()->disk.variant;
+  start_successor(fmt::format("door {}", door),
+                  state_.doors.bays.emplace_back(DoorBay{{.place = *place}, door}).disk, variant,
+                  state_.doors.last_incarnation, health_[door]);
 }
 
 // Where this door has not failed, or did longest ago; then where the seat keeps a door at an address in the
@@ -176,7 +143,7 @@ std::optional<Place> DoorKeeper::fresh_place(u16 door) const {
   const bool another_is_found = std::ranges::any_of(state_.doors.bays, [&](const DoorBay& bay) {
     return bay.door != door && is_found(bay) && processes_of(bay.door).back() == &bay;
   });
-  const std::vector<HostId>& failed_on = health_[door].failed_on;
+  const std::vector<HostId>& failed_on = failed_on_[door];
   for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
     const std::optional<Place> place = pool_.free_place(host, Role::door);
     if (!place) continue;
@@ -230,10 +197,9 @@ void DoorKeeper::describe(WardenStatus& status) const {
     const Health& health = health_[door];
     if (now > last_in_service_[door] + alarm_delay)
       alarm("door_down", processes.empty() && !health.trouble.empty() ? health.trouble : "it does not serve");
-    if (processes.empty() || !processes.front()->disk.grant) continue;
-    if (now > processes.front()->disk.grant->lease.terms.expires - schedule_.slack() / 4)
-      alarm("door_rebuild_late",
-            processes.size() > 1 ? "its successor does not serve" : "it has no successor");
+    if (processes.empty()) continue;
+    if (const auto late = lateness(processes.front()->disk, processes.size()))
+      alarm("door_rebuild_late", *late);
   }
 }
 

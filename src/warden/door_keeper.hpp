@@ -1,6 +1,6 @@
 #pragma once
 
-#include "warden/keeper.hpp"
+#include "warden/diskless_keeper.hpp"
 
 namespace keelhold {
 
@@ -9,9 +9,9 @@ namespace keelhold {
 //
 // A door has no state and no vote. So nothing is copied, nothing waits for the ledger, and a process that is
 // lost is never restarted: its bay is wiped, and a new incarnation starts wherever there is room.
-class DoorKeeper : Keeper {
+class DoorKeeper : DisklessKeeper {
  public:
-  using Keeper::Keeper;
+  using DisklessKeeper::DisklessKeeper;
 
   void decide();
   // Brings forward the turns of all that run now.
@@ -26,22 +26,12 @@ class DoorKeeper : Keeper {
   // One door's bays that are not being wiped, oldest first.
   using Processes = std::vector<DoorBay*>;
 
-  // What need not survive a restart of the warden.
-  struct Health {
-    Time served;  // when the newest process last did, was started, or could not be expected to serve
-    Time started;
-    u32 failures = 0;  // in a row
-    std::string trouble;
-    std::vector<HostId> failed_on;  // since its last rebuild, each once, the latest first
-    std::string last_variant;
-  };
-
   Processes processes_of(u16 door) const;
   bool serves(const DoorBay& bay) const;
   bool is_found(const DoorBay& bay) const;
   void wipe_leftovers();
   void tend(u16 door);
-  std::optional<std::string> fault_of(const DoorBay& bay, bool is_newest) const;
+  Duration drain_for(const Disk& door) const;
   void retire(DoorBay& old, const DoorBay& successor);
   bool is_due(const DoorBay& bay) const;
   std::optional<HostId> host_to_return_to() const;
@@ -52,6 +42,8 @@ class DoorKeeper : Keeper {
   Time last_unhidden_ = opened_;
   Time last_return_;
   std::vector<Time> failed_to_serve_ = std::vector<Time>(settings_.hosts.size());
+  // By door: the hosts on which it has failed since its last rebuild, each once, the latest first.
+  std::vector<std::vector<HostId>> failed_on_ = std::vector<std::vector<HostId>>(settings_.doors);
   std::vector<Health> health_ = std::vector<Health>(settings_.doors, Health{.served = opened_});
   std::vector<Time> last_in_service_ = std::vector<Time>(settings_.doors, opened_);
 };

@@ -5,18 +5,24 @@ namespace {
 
 // For a silent host to answer, or a wipe to end, before a stray is given up to make room.
 constexpr Duration make_room_delay = 5s;
+// For the other seats to seat a new replica by themselves, which leaves the seat whole sooner.
+constexpr Duration resume_delay = 10s;
 
 }  // namespace
 
 void Inheritance::decide(const ReplicaKeeper& replicas, const VaultKeeper& vault) {
-  if (!watch_.header()) return;
+  const bool has_stopped =
+      !watch_.others_can_commit() && runtime_.now() > watch_.advanced_at() + resume_delay;
+  if (!watch_.header() && (!has_stopped || state_.inherited.empty())) return;
   std::erase_if(state_.unsurveyed, [&](HostId host) { return survey(host); });
   std::erase_if(state_.strays, [&](const Disk& disk) { return is_gone(disk); });
   adopt_strays();
+  if (term_of(state_.seated) == state_.term && are_predecessors_outlived()) state_.inherited.clear();
+  for (Disk& disk : state_.strays) resume_if_inherited(disk, has_stopped);
   for (Disk& disk : state_.strays) {
     if (disk.is_ordered_to<Wipe>() || is_whole_without_them()) pool_.wipe(disk);
   }
-  if (state_.strays.empty() || !replicas.lacks_host()) {
+  if (state_.strays.empty() || !watch_.header() || !replicas.lacks_host()) {
     lacks_host_since_.reset();
   } else if (!lacks_host_since_) {
     lacks_host_since_ = runtime_.now();
@@ -43,6 +49,25 @@ void Inheritance::adopt_strays() {
     state_.strays.push_back({.place = place, .created = runtime_.now()});
     read_after_strays_.reset();
   }
+}
+
+// Once resumed it is kept alive, since it may be the only honest replica that has its own handover.
+void Inheritance::resume_if_inherited(Disk& stray, bool has_stopped) {
+  const auto inherited = std::ranges::find(state_.inherited, stray.place, &InheritedDisk::place);
+  if (inherited == state_.inherited.end() || stray.is_ordered_to<Wipe>()) return pool_.kill(stray);
+  if (!stray.leased) {
+    if (!has_stopped) return;
+    stray.incarnation = inherited->incarnation;
+    stray.leased = true;
+    stray.first_leased = runtime_.now();
+    stray.least_lease = schedule_.lease();  // nothing says how long it takes to read
+  }
+  if (is_lost(pool_.condition(stray)) && pool_.restart(stray)) {
+    ++state_.resumes;
+    runtime_.warn("the cluster has stopped: resuming the last warden's incarnation {}", stray.incarnation);
+  }
+  pool_.grant(stray, Role::replica);
+  state_.inherited_leases_end = std::max(state_.inherited_leases_end, stray.leased_until);
 }
 
 void Inheritance::make_room(const VaultKeeper& vault) {

@@ -8,8 +8,8 @@ namespace keelhold {
 // The disks that a warden finds in its bays, with no record of how they got there: its predecessor's, and old
 // ones that come back after it has wiped them.
 //
-// Such a replica's disk is a *stray*. Nothing is ever started on it, and it is kept until the seat is whole
-// without it.
+// Such a replica's disk is a *stray*. It is kept until the seat is whole without it. Nothing is started on
+// it, unless the predecessor had not given it up, and the other seats are too few to seat a new replica.
 //
 // If strays fill the pool while the seat has no replica that can vote, it never would be. The warden then
 // hands the seat over to an incarnation that has no disk, which shows that no stray can ever serve again, and
@@ -24,6 +24,7 @@ class Inheritance : Keeper {
  private:
   bool survey(HostId host);
   void adopt_strays();
+  void resume_if_inherited(Disk& stray, bool has_stopped);
   bool is_gone(const Disk& disk) const;
   void make_room(const VaultKeeper& vault);
 

@@ -11,6 +11,10 @@ constexpr Duration process_silence_limit = 5s;
 // next, so a start that is merely slow gets through.
 constexpr Duration start_limit = 30s;
 constexpr u32 most_doublings = 6;
+// A large state takes longer to read or to fetch, and has more blocks after its last checkpoint. A warden
+// does not know its size, but an agent measures the memory that a process has filled so far.
+constexpr u64 state_step_bytes = 512 * mib;
+constexpr Duration time_per_state_step = 20s;
 // A report that takes longer to arrive makes its host's clock seem to be behind.
 constexpr Duration report_delay_max = 1s;
 constexpr Duration resend_beat = 200ms;
@@ -24,6 +28,12 @@ constexpr Duration time_to_hand_out = 10s;
 
 bool is_starting(const ProcessReport& process) {
   return !process.granted || (!process.replica && !process.vault && !process.door);
+}
+
+Duration time_to_load(const ProcessReport& process) {
+  constexpr u64 max_steps = 1024;  // so that no report can make it overflow
+  return time_per_state_step *
+         static_cast<int>(std::min(process.usage.resident_bytes / state_step_bytes, max_steps));
 }
 
 // A replica reads its disk under its lease. If that takes over half of it, the next is twice as long.
@@ -53,7 +63,7 @@ std::vector<WitnessContact> witness_contacts(const WardenSettings& settings) {
   return contacts;
 }
 
-std::optional<u32> flood_claimed_in(const AgentReport& report) {
+decltype(ReplicaReport::flooded_from) flood_claimed_in(const AgentReport& report) {
   for (const BayReport& bay : report.bays) {
     const auto& process = bay.process;
     if (process && process->replica && process->replica->flooded_from) return process->replica->flooded_from;
@@ -61,6 +71,14 @@ std::optional<u32> flood_claimed_in(const AgentReport& report) {
     if (process && process->door && process->door->flooded_from) return process->door->flooded_from;
   }
   return {};
+}
+
+bool may_hold_fork(HostId host, const AgentReport* report, const WardenState& state) {
+  if (report != nullptr && (report->has_set_aside || std::ranges::any_of(report->bays, &BayReport::forked)))
+    return true;
+  return std::ranges::any_of(state.replicas, [&](const ReplicaDisk& one) {
+    return one.disk.is_disputed && one.disk.place.host == host;
+  });
 }
 
 }  // namespace
@@ -144,13 +162,19 @@ Condition Pool::condition_after_start(const Disk& disk, const BayReport& bay) co
   const ProcessReport& process = *bay.process;
   if (disk.grant && process.key != disk.grant->lease.terms.key) return Condition::dead;
   if (is_starting(process)) {
-    return process.silent_for > start_limit * (1 << disk.slow_starts) ? Condition::hung : Condition::changing;
+    const Duration limit = start_limit * (1 << disk.slow_starts) + time_to_load(process);
+    return process.silent_for > limit ? Condition::hung : Condition::changing;
   }
   return process.silent_for > process_silence_limit ? Condition::hung : Condition::running;
 }
 
 const ProcessReport* Pool::process(const Disk& disk) const {
   return disk.grant && condition(disk) == Condition::running ? &*bay(disk.place)->process : nullptr;
+}
+
+Duration Pool::time_for_state(const Disk& disk) const {
+  const ProcessReport* running = process(disk);
+  return running != nullptr ? time_to_load(*running) : Duration{};
 }
 
 const ReplicaReport* Pool::replica_report(const Disk& disk) const {
@@ -284,7 +308,7 @@ void Pool::wipe(Disk& disk) {
   const bool failed = condition(disk) == Condition::stopped && runtime_.now() > disk.ordered + stable_run;
   if (!disk.is_ordered_to<Wipe>())
     record_wipe(state_, disk, settings_.hosts[disk.place.host].role, schedule_, runtime_.now());
-  if (!disk.is_ordered_to<Wipe>() || failed) order(disk, Wipe{});
+  if (!disk.is_ordered_to<Wipe>() || failed) order(disk, Wipe{disk.is_disputed});
   state_.note_own_bay(disk.place);
 }
 
@@ -391,15 +415,15 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
         {"repeated_crashes", fmt::format("the seat's processes crashed {} times within {:.0f} s",
                                          crashes.size(), in_seconds(crashes.back() - crashes.front()))});
   }
-  raise_for_reports("fork_detected",
-                    "a replica's state differed from what other seats attest, and its disk is kept",
-                    [](HostId /*host*/, const AgentReport& report) {
-                      return report.has_set_aside || std::ranges::any_of(report.bays, &BayReport::forked);
-                    });
+  raise_for_hosts("fork_detected",
+                  "a replica's state may differ from what other seats attest, and its disk is kept",
+                  [&](HostId host) { return may_hold_fork(host, report(host), state_); });
   raise_for_reports("no_sandbox", "images run WITHOUT A SANDBOX",
                     [](HostId /*host*/, const AgentReport& report) { return !report.sandboxed; });
   raise_for_reports("open_network", "nothing limits what a process can connect to",
                     [](HostId /*host*/, const AgentReport& report) { return report.host.open_network; });
+  raise_for_reports("no_bbr", "the kernel refuses BBR, so a lossy link would carry little",
+                    [](HostId /*host*/, const AgentReport& report) { return report.host.lacks_bbr; });
   raise_for_reports("forbidden_address", "a process tried to use an address that its role does not need",
                     [](HostId /*host*/, const AgentReport& report) { return report.host.refused_address; });
   raise_for_reports("images_ignored", "the list of images that the host was given is not the one in force",
@@ -430,6 +454,7 @@ DiskStatus Pool::status(const Disk& disk) const {
   if (said != nullptr && said->process && disk.grant && said->process->key == disk.grant->lease.terms.key) {
     status.image = said->process->image;
     status.layout = said->process->layout;
+    status.release = said->process->release;
   }
   if (const ProcessReport* running = process(disk)) {
     status.replica = running->replica;

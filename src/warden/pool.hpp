@@ -44,6 +44,8 @@ class Pool {
   // Null unless the host answers.
   const AgentReport* report(HostId host) const;
   Condition condition(const Disk& disk) const;
+  // How much longer than with a small state the running process may take to catch up.
+  Duration time_for_state(const Disk& disk) const;
   // Null unless such a process runs on the disk under its lease.
   const ReplicaReport* replica_report(const Disk& disk) const;
   const VaultReport* vault_report(const Disk& disk) const;

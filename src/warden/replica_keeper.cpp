@@ -24,6 +24,7 @@ constexpr Duration lag_look_gap = 2s;
 void ReplicaKeeper::decide() {
   std::erase_if(state_.replicas,
                 [&](const ReplicaDisk& one) { return pool_.condition(one.disk) == Condition::wiped; });
+  if (watch_.take_fork()) dispute_disks();
   follow_roster();
   if (ReplicaDisk* incumbent = state_.replica(state_.seated)) {
     tend_incumbent(incumbent->disk);
@@ -95,6 +96,14 @@ void ReplicaKeeper::begin_rebuild(std::string reason) {
   if (state_.rebuild) return;
   runtime_.info("rebuilding incarnation {}: {}", state_.seated, reason);
   state_.rebuild = Rebuild{.reason = std::move(reason), .since = runtime_.now()};
+}
+
+// No replica may ever run on them again, or come near enough to the other side to leave a notice.
+void ReplicaKeeper::dispute_disks() {
+  must_reach_.reset();
+  for (ReplicaDisk& replica : state_.replicas) {
+    if (replica.seated && !replica.disk.is_ordered_to<Wipe>()) replica.disk.is_disputed = true;
+  }
 }
 
 void ReplicaKeeper::follow_roster() {
@@ -253,7 +262,11 @@ void ReplicaKeeper::tend_successor(Rebuild& rebuild, ReplicaDisk& successor) {
   if (!must_reach_ && watch_.header()) must_reach_ = watch_.header()->height;
   if (!is_ready(report)) {
     const Time since = std::max({rebuild.last_start, opened_, rebuild.drain_ends.value_or(Time{})});
-    if (runtime_.now() > since + ready_limit(rebuild)) abandon(rebuild, successor, "it never got ready");
+    if (runtime_.now() > since + ready_limit(rebuild) + pool_.time_for_state(successor.disk)) {
+      // The header may be from the lost side of a fork, which only a new block can show.
+      if (report != nullptr && report->phase == ReplicaPhase::ready) watch_.read_ledger();
+      abandon(rebuild, successor, "it never got ready");
+    }
     return;
   }
   if (!has_drained(rebuild)) return;

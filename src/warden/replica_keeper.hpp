@@ -30,6 +30,7 @@ class ReplicaKeeper : Keeper {
 
  private:
   void recall(const CopyOwner& owner, Duration max_lease);
+  void dispute_disks();
   void follow_roster();
   void tend_incumbent(Disk& incumbent);
   void watch_progress(const Disk& incumbent);

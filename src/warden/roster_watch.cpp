@@ -100,7 +100,13 @@ bool RosterWatch::learn_attested(const AttestedHeader& attested) {
   const Time now = runtime_.now();
   if (header.roster.size() != cluster_.seats()) return false;
   if (!verifier_.attests(attested.endorsements, digest_of(header), cluster_.weak_quorum(), now)) return false;
-  if (header_ && header.height <= header_->height) return true;
+  if (header_ && header.height <= header_->height) {
+    // Along one chain these never fall. So a later header that is no higher is from the side that goes on.
+    if (std::tie(header.era, header.time) <= std::tie(header_->era, header_->time)) return true;
+    runtime_.warn("the ledger has forked: block {} is attested, and is dated after block {}", header.height,
+                  header_->height);
+    has_seen_fork_ = true;
+  }
   header_ = header;
   advanced_at_ = now;
   return true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "base/allowance.hpp"
 #include "base/runtime.hpp"
@@ -29,6 +30,8 @@ class RosterWatch {
   // When that last changed, or else when the watch began.
   Time advanced_at() const { return advanced_at_; }
   SegmentNumber sealed() const;
+  // Since the last call, header() has moved to the other side of a fork. That takes more than f faulty seats.
+  bool take_fork() { return std::exchange(has_seen_fork_, false); }
 
   // Has a read of the ledger ordered, under a nonce that is yet to be drawn. Once has_read() says so of the
   // number that this returns, header() covers every block that any honest replica had executed at the call.
@@ -93,6 +96,7 @@ class RosterWatch {
   std::vector<SeatNews> seats_;
   std::optional<BlockHeader> header_;
   Time advanced_at_ = runtime_.now();
+  bool has_seen_fork_ = false;
   u64 reads_wanted_ = 0;
   u64 reads_begun_ = 0;
   u64 reads_answered_ = 0;

@@ -19,6 +19,13 @@ Duration Schedule::drain() const {
   return std::clamp<Duration>(period_ / seats_ / 4, 500ms, longest_drain);
 }
 
+Duration Schedule::door_drain(u32 callers, Duration lease_left) const {
+  // Handshakes at this pace take a quarter of a core at each end.
+  constexpr Duration per_caller = 2ms;
+  return std::max(
+      drain(), std::min({per_caller * callers, longest_door_drain, period_ / 4, lease_left - slack() / 2}));
+}
+
 Time Schedule::replica_turn_after(Time time) const {
   return turn_after(period_ * (seat_ + 1) / seats_, time);
 }

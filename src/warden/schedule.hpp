@@ -11,6 +11,7 @@ class Schedule {
   static constexpr Duration longest_period = 19min;  // leaves a minute for the rebuild itself
   static constexpr Duration shortest_turn = 2s;
   static constexpr Duration longest_drain = 3s;
+  static constexpr Duration longest_door_drain = 6s;
 
   Schedule(const WardenSettings& settings, Seat seats);
 
@@ -19,6 +20,8 @@ class Schedule {
   Duration lease() const { return period_ + slack(); }
   // For gateways to leave a predecessor.
   Duration drain() const;
+  // For a door with that many callers, each of which needs a handshake with its successor.
+  Duration door_drain(u32 callers, Duration lease_left) const;
 
   // The first turn after `time`.
   Time replica_turn_after(Time time) const;

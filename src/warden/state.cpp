@@ -65,7 +65,7 @@ void WardenState::forget_future(Time now) {
     limit(disk.ordered);
   });
   for (DoorBay& one : doors.bays) {
-    if (one.drain_ends) one.drain_ends = std::min(*one.drain_ends, now + Schedule::longest_drain);
+    if (one.drain_ends) one.drain_ends = std::min(*one.drain_ends, now + Schedule::longest_door_drain);
   }
   for (ReplicaDisk& one : replicas) limit(one.passed_at);
   for (Time& crash : crashes.latest) limit(crash);

@@ -34,6 +34,9 @@ struct Disk {
   u32 pid = 0;
   bool has_crashed = false;
 
+  // It had filled the seat when the warden saw the ledger fork, so it may hold the lost side.
+  bool is_disputed = false;
+
   template <class Action>
   bool is_ordered_to() const {
     return order.serial != 0 && std::holds_alternative<Action>(order.action);
@@ -61,6 +64,8 @@ struct VaultState {
   u64 rebuilds = 0;
   // A replica's disk was wiped on a vault's word for the segments below this. It never falls.
   SegmentNumber owed_below = 0;
+  // The vault has once moved to a host with another store.
+  bool has_left_a_store = false;
 };
 
 // One process of one of the seat's doors. A door stores nothing, so `disk` stands only for its bay, which is
@@ -82,6 +87,12 @@ struct DoorsState {
 struct WipedDisk {
   Duration exposure{};  // its term of the window of vulnerability
   Time harmless_at;
+};
+
+// A replica's disk that the warden's predecessor had not given up.
+struct InheritedDisk {
+  Incarnation incarnation;
+  Place place;
 };
 
 struct Rebuild {
@@ -129,7 +140,9 @@ struct WardenState {
   // See Inheritance.
   std::vector<Place> own_bays;  // it has wiped or inherited them, so whatever turns up there is this seat's
   std::vector<Disk> strays;
-  Incarnation vacancy;  // the last that it has offered the seat to without giving it a disk
+  Incarnation vacancy;                   // the last that it has offered the seat to without giving it a disk
+  std::vector<InheritedDisk> inherited;  // until no such replica can be needed any more
+  Time inherited_leases_end;             // of those that this warden has granted on them
 
   std::vector<ReplicaDisk> replicas;  // by incarnation
   Incarnation seated;                 // the latest that was attested to fill the seat

@@ -32,6 +32,13 @@ bool is_same_state(const WardenRecord& one, const WardenRecord& other) {
 
 }  // namespace
 
+bool is_genuine(const WardenRecord& record, Seat seat, Verifier& verifier) {
+  if (record.seat != seat || !verifier.learn(record.wardens)) return false;
+  const Appointment author = warden_of(verifier.cluster(), record.wardens.list, seat);
+  return author.term == record.term &&
+         verifier.cluster().verify(author.key, subject_of(record), record.signature);
+}
+
 StateStore::StateStore(const WardenSettings& settings, const SigningKey& key, Runtime& runtime, Files& files,
                        WardenLinks& links, Verifier& verifier, WardenState& state, OnSaved on_saved)
     : settings_(settings),
@@ -127,22 +134,27 @@ bool StateStore::holds_record(const Witness& witness) const {
 
 // Hosts may have been added since the state was written. A later state, which this one may be an old copy of,
 // was witnessed by a majority of however many there were at that time.
-bool StateStore::has_majority(const std::function<bool(const Witness&)>& holds) const {
+bool is_majority(const WardenSettings& settings, std::size_t hosts_when_written,
+                 const std::function<bool(HostId)>& holds) {
   std::size_t holders = 0;
   std::size_t counted = 0;
   bool last_holds = false;
-  for (std::size_t hosts = 1; hosts <= witnesses_.size(); ++hosts) {
-    const Witness& witness = witnesses_[hosts - 1];
-    if (witness.counts) {
+  for (std::size_t hosts = 1; hosts <= settings.hosts.size(); ++hosts) {
+    const auto host = static_cast<HostId>(hosts - 1);
+    if (settings.hosts[host].role != Role::door) {
       ++counted;
-      last_holds = holds(witness);
+      last_holds = holds(host);
       if (last_holds) ++holders;
     }
     // Of an even number, the last breaks a tie. Any two such halves still share an agent.
     const bool is_majority = 2 * holders + (last_holds ? 1 : 0) > counted;
-    if (hosts >= std::min(hosts_when_written_, witnesses_.size()) && !is_majority) return false;
+    if (hosts >= std::min(hosts_when_written, settings.hosts.size()) && !is_majority) return false;
   }
   return true;
+}
+
+bool StateStore::has_majority(const std::function<bool(const Witness&)>& holds) const {
+  return is_majority(settings_, hosts_when_written_, [&](HostId host) { return holds(witnesses_[host]); });
 }
 
 void StateStore::poll() {

@@ -8,6 +8,13 @@
 
 namespace keelhold {
 
+// That seat's warden of the record's term has signed it.
+bool is_genuine(const WardenRecord& record, Seat seat, Verifier& verifier);
+
+// Enough agents to share one with those that saved any state which is later than one with that many hosts.
+bool is_majority(const WardenSettings& settings, std::size_t hosts_when_written,
+                 const std::function<bool(HostId)>& holds);
+
 // Saves a warden's state so that it cannot be rolled back unnoticed.
 //
 // A state is *saved* once it is on the warden's disk, and a majority of the agents of the seat's replica and
@@ -22,8 +29,8 @@ namespace keelhold {
 // A state that does not change is saved again every few seconds. Agents record nothing more from a warden
 // once its successor has called, so this is how a warden shows that it has not been replaced.
 //
-// A new warden has none of its predecessor's state, but gets the same guarantee for the list of wardens: it
-// leaves alone any agent whose record tells of a replacement that its own list lacks. If it learns a list
+// A new warden does not go on from the last one's state, but gets the same guarantee for the list of wardens:
+// it leaves alone any agent whose record tells of a replacement that its own list lacks. If it learns a list
 // with that news before its first state is witnessed, it gives those agents the record with that list. Such a
 // state is never called saved: it only lets the next be written, which has the news.
 class StateStore {

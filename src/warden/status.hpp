@@ -20,7 +20,8 @@ struct DiskStatus {
   Usage usage;
   // Of the program that runs, by its agent's word.
   Digest image{};
-  LayoutSeed layout{};  // zero for a watcher
+  LayoutSeed layout{};             // zero for a watcher
+  std::optional<Release> release;  // the process's own word
 };
 
 struct DoorStatus {
@@ -39,7 +40,7 @@ struct Alarm {
   std::string detail;
 };
 
-void add_flood_alarm(std::vector<Alarm>& alarms, u32 source, std::string_view victim);
+void add_flood_alarm(std::vector<Alarm>& alarms, IpAddress source, std::string_view victim);
 
 // How long after a break-in a seat may still count as faulty: see window.hpp.
 struct Window {
@@ -81,6 +82,7 @@ struct WardenStatus {
   std::optional<Duration> clock_ahead;  // of the median of the wardens' clocks, if enough of them answer
   Usage usage;
   std::vector<std::optional<HostStatus>> hosts;  // by HostId; nothing for one that is silent
+  Release release;
 };
 
 }  // namespace keelhold

@@ -5,12 +5,14 @@
 namespace keelhold {
 namespace {
 
-// For a vault to serve while the cluster does, before it is given up.
-constexpr Duration time_to_serve = 15s;
 // Longer than it takes to replace a vault that has crashed, or to try a write again.
 constexpr Duration time_to_recover = 5s;
 // A vault that leaves a store behind must copy all of history, so it waits out a reboot.
 constexpr Duration silence_before_moving = 5min;
+// For a successor's census to finish, or to get under way in a large store.
+constexpr Duration time_to_count = 3s;
+// Enough for each attempt that the checker allows.
+constexpr Duration time_to_store_checkpoint = 2h;
 constexpr SegmentNumber segments_in_flight = 2;
 
 std::string list_of(const std::vector<NodeId>& nodes) {
@@ -28,21 +30,24 @@ void VaultKeeper::decide() {
   // A vault writes nothing in its bay, so whatever is there is junk.
   for (const Place place : leftovers(Role::vault))
     pool_.wipe(state_.vault.bays.emplace_back(Disk{.place = place}));
-  drop_failed();
+  drop_failed("the vault", processes(), !processes().empty() && serves(*processes().back()), health_);
   const std::vector<Disk*> running = processes();
-  if (running.size() > 1 && serves(*running.back())) {
+  if (running.size() > 1 && may_take_over(*running.back())) {
     runtime_.info("incarnation {} of the vault has replaced {}", running.back()->incarnation,
                   running.front()->incarnation);
     pool_.wipe(*running.front());
     ++state_.vault.rebuilds;
-    failures_ = 0;
-  } else if (running.empty() || (running.size() == 1 && is_due(*running.front()))) {
-    if (failures_ == 0 || runtime_.now() >= last_start_ + retry_delay(failures_ - 1)) start();
+    health_.failures = 0;
+  } else if (running.empty() ||
+             (running.size() == 1 &&
+              is_due(*running.front(), schedule_.vault_turn_after(running.front()->created)))) {
+    if (may_retry(health_)) start();
   }
   Grant duties{.vault = {settings_.scrub_bytes_per_second, settings_.period}};
   if (last_report_) {
     duties.vault.recheck = last_report_->lost;
     std::ranges::copy(last_report_->damaged, std::back_inserter(duties.vault.recheck));
+    if (last_report_->census != Census::complete) duties.vault.counted_below = last_report_->counted_below;
   }
   for (Disk& bay : state_.vault.bays) {
     if (bay.is_ordered_to<Wipe>()) pool_.wipe(bay);
@@ -71,6 +76,17 @@ bool VaultKeeper::serves(const Disk& bay) const {
   return report != nullptr && report->serving;
 }
 
+bool VaultKeeper::may_take_over(const Disk& bay) const {
+  return serves(bay) && (!is_counted_ || pool_.vault_report(bay)->census == Census::complete ||
+                         runtime_.now() >= health_.started + time_to_count);
+}
+
+// A new warden does not know which host's store its predecessor used.
+bool VaultKeeper::is_refilling() const {
+  const bool may_have_moved = state_.vault.has_left_a_store || (state_.term > 0 && !settings_.shared_store);
+  return has_hosts() && may_have_moved && !is_filled_;
+}
+
 bool VaultKeeper::has_hosts() const {
   return std::ranges::count(settings_.hosts, Role::vault, &PoolHost::role) > 0;
 }
@@ -81,59 +97,21 @@ SegmentNumber VaultKeeper::confirmed_below() const {
   return end;
 }
 
-void VaultKeeper::drop_failed() {
-  const Time now = runtime_.now();
-  const std::vector<Disk*> running = processes();
-  if (!watch_.can_commit() || (!running.empty() && serves(*running.back()))) last_hope_ = now;
-  last_hope_ = std::min(last_hope_, now);
-  last_start_ = std::min(last_start_, now);
-  for (Disk* bay : running) {
-    const std::optional<std::string> fault = fault_of(*bay);
-    if (!fault) continue;
-    runtime_.warn("giving up on incarnation {} of the vault: {}", bay->incarnation, *fault);
-    if (bay == running.back()) {
-      failures_ = last_hope_ < bay->created + Pool::stable_run ? failures_ + 1 : 0;
-      trouble_ = *fault;
-      last_hope_ = now;
-    }
-    pool_.wipe(*bay);
-  }
-}
-
-std::optional<std::string> VaultKeeper::fault_of(const Disk& bay) const {
-  const std::vector<Disk*> running = processes();
-  const Condition condition = pool_.condition(bay);
-  if (is_lost(condition)) return pool_.trouble(bay);
-  // One on a silent host may well be serving, so it is kept until another does.
-  if (condition == Condition::unreachable)
-    return &bay != running.front() || pool_.lease_has_ended(bay) ? std::optional(pool_.trouble(bay))
-                                                                 : std::nullopt;
-  if (&bay == running.back() && runtime_.now() > last_hope_ + time_to_serve) return "it does not serve";
-  return std::nullopt;
-}
-
-bool VaultKeeper::is_due(const Disk& bay) const {
-  if (pool_.condition(bay) == Condition::unreachable) return true;
-  return bay.grant && runtime_.now() >= std::min(schedule_.vault_turn_after(bay.created),
-                                                 bay.grant->lease.terms.expires - schedule_.slack() / 2);
-}
-
 void VaultKeeper::start() {
   const std::optional<Place> place = fresh_place();
   if (!place) return;
   VaultState& vault = state_.vault;
-  const std::string shunned = processes().empty() ? last_variant_ : processes().front()->variant;
-  last_variant_ = pool_.variant_after(place->host, failures_ > 0 ? last_variant_ : shunned, shunned);
-  last_start_ = last_hope_ = runtime_.now();
+  const std::string variant = processes().empty() ? "" : processes().front()->variant;
+  start_successor("the vault", vault.bays.emplace_back(Disk{.place = *place}), variant,
+                  vault.last_incarnation, health_);
   if (!settings_.shared_store && vault.last_host && vault.last_host != place->host) {
     runtime_.warn("the vault moves to {}, whose store must be filled", settings_.hosts[place->host].name);
-    failures_ = 0;
+    health_.failures = 0;
+    vault.has_left_a_store = true;
+    is_counted_ = is_filled_ = false;
+    last_report_.reset();
   }
   vault.last_host = place->host;
-  vault.last_incarnation = std::max(vault.last_incarnation, start_of_term(state_.term)) + 1;
-  pool_.start(vault.bays.emplace_back(Disk{vault.last_incarnation, *place}), last_variant_);
-  runtime_.info("starting incarnation {} of the vault: {} on {}", vault.last_incarnation, last_variant_,
-                settings_.hosts[place->host].name);
 }
 
 // The hosts take turns, unless each has a store of its own. Then no failure of a vault moves it, since a
@@ -153,15 +131,25 @@ std::optional<Place> VaultKeeper::fresh_place() const {
 
 void VaultKeeper::observe() {
   const std::vector<const VaultReport*> serving = reports();
-  if (serving.empty()) return;
+  if (serving.empty()) {
+    // Anything may happen to a store that nobody watches, so the next census begins anew.
+    is_counted_ = false;
+    if (last_report_) last_report_->counted_below = 0;
+    return;
+  }
+  const Census census = serving.front()->census;
+  if (census != Census::under_way) is_counted_ = census == Census::complete;
+  if (processes().front()->place.host == state_.vault.last_host)
+    is_filled_ = serving.front()->missing == 0 && (is_filled_ || census == Census::complete);
   last_in_service_ = runtime_.now();
   // A successor needs a moment to find again what its predecessor knew.
-  const bool is_new = runtime_.now() < last_start_ + time_to_recover && serving.front()->lost.empty() &&
+  const bool is_new = runtime_.now() < health_.started + time_to_recover && serving.front()->lost.empty() &&
                       last_report_ && !last_report_->lost.empty();
   if (!is_new && serving.front()->repaired > (last_report_ ? last_report_->repaired : 0))
     repair_shown_until_ = runtime_.now() + time_to_recover;
   if (!is_new) last_report_ = *serving.front();
   if (last_report_->trouble == StoreTrouble::none) last_untroubled_ = runtime_.now();
+  if (last_report_->has_checkpoint) last_with_checkpoint_ = runtime_.now();
 }
 
 void VaultKeeper::describe(WardenStatus& status) const {
@@ -169,15 +157,12 @@ void VaultKeeper::describe(WardenStatus& status) const {
   const Time now = runtime_.now();
   const std::vector<Disk*> running = processes();
   if (now > last_in_service_ + time_to_recover) {
-    status.alarms.push_back({"vault_down", !running.empty()    ? "it does not serve"
-                                           : !trouble_.empty() ? trouble_
-                                                               : "no vault host is ready"});
+    status.alarms.push_back({"vault_down", !running.empty()           ? "it does not serve"
+                                           : !health_.trouble.empty() ? health_.trouble
+                                                                      : "no vault host is ready"});
   }
-  if (!running.empty() && running.front()->grant &&
-      now > running.front()->grant->lease.terms.expires - schedule_.slack() / 4) {
-    status.alarms.push_back(
-        {"vault_rebuild_late", running.size() > 1 ? "its successor does not serve" : "it has no successor"});
-  }
+  if (const auto late = running.empty() ? std::nullopt : lateness(*running.front(), running.size()))
+    status.alarms.push_back({"vault_rebuild_late", *late});
   for (const Disk& bay : state_.vault.bays) {
     if (bay.is_ordered_to<Wipe>() && pool_.condition(bay) == Condition::stopped)
       status.alarms.push_back({"wipe_delayed", fmt::format("{} fails to free a vault's bay",
@@ -191,7 +176,7 @@ void VaultKeeper::describe_store(const VaultReport& report, WardenStatus& status
     status.alarms.push_back({name, fmt::format("the store of seat {} {}", settings_.seat, detail)});
   };
   status.history_bytes = report.bytes;
-  status.history_complete = !reports().empty() && watch_.header() && report.missing == 0 &&
+  status.history_complete = !reports().empty() && is_counted_ && watch_.header() && report.missing == 0 &&
                             report.trouble != StoreTrouble::unreadable && report.damaged.empty() &&
                             report.lost.empty() &&
                             report.stored >= watch_.sealed() - std::min(watch_.sealed(), segments_in_flight);
@@ -201,6 +186,8 @@ void VaultKeeper::describe_store(const VaultReport& report, WardenStatus& status
     alarm("store_failing",
           report.trouble == StoreTrouble::unreadable ? "cannot be read" : "cannot be written");
   }
+  if (runtime_.now() > last_with_checkpoint_ + time_to_store_checkpoint)
+    alarm("checkpoint_late", "lacks a checkpoint that was due hours ago");
   if (report.missing > 0) alarm("store_incomplete", fmt::format("lacks {} segments", report.missing));
   if (!report.damaged.empty()) {
     alarm("segment_damaged", "has damage in " + list_of(report.damaged));

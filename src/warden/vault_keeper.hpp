@@ -1,6 +1,6 @@
 #pragma once
 
-#include "warden/keeper.hpp"
+#include "warden/diskless_keeper.hpp"
 
 namespace keelhold {
 
@@ -9,9 +9,9 @@ namespace keelhold {
 //
 // A vault has no disk, and no order reaches the store. So nothing is copied, and nothing that a vault says
 // can prolong its life.
-class VaultKeeper : Keeper {
+class VaultKeeper : DisklessKeeper {
  public:
-  using Keeper::Keeper;
+  using DisklessKeeper::DisklessKeeper;
 
   void decide();
   // For the alarms, also while the warden may not decide.
@@ -21,6 +21,8 @@ class VaultKeeper : Keeper {
   // A running vault says that each segment below this is safe, or in the store.
   SegmentNumber confirmed_below() const;
   bool holds_all() const { return !reports().empty() && confirmed_below() >= watch_.sealed(); }
+  // The vault may have changed stores, and its present one is not known to have all of history.
+  bool is_refilling() const;
 
  private:
   // Those that are not being wiped, oldest first.
@@ -28,25 +30,22 @@ class VaultKeeper : Keeper {
   std::vector<const VaultReport*> reports() const;
   bool serves(const Disk& bay) const;
   bool has_hosts() const;
+  bool may_take_over(const Disk& bay) const;
 
-  void drop_failed();
-  std::optional<std::string> fault_of(const Disk& bay) const;
-  bool is_due(const Disk& bay) const;
   void start();
   std::optional<Place> fresh_place() const;
   void describe_store(const VaultReport& report, WardenStatus& status) const;
 
   // None of this need survive a restart of the warden.
-  Time last_hope_ =
-      runtime_.now();  // when the newest process served, was started, or could not be expected to
-  Time last_start_;
+  Health health_{.served = runtime_.now()};
   Time last_in_service_ = runtime_.now();
   Time last_untroubled_ = runtime_.now();
-  Time repair_shown_until_;  // a repair can begin and end between two reports
-  u32 failures_ = 0;         // in a row
-  std::string trouble_;
-  std::string last_variant_;
+  Time last_with_checkpoint_ = runtime_.now();
+  Time repair_shown_until_;                 // a repair can begin and end between two reports
   std::optional<VaultReport> last_report_;  // of the oldest process that serves
+  // A census has found every object. Vaults have served ever since, and none has missed one.
+  bool is_counted_ = false;
+  bool is_filled_ = false;  // the store of the latest host
 };
 
 }  // namespace keelhold

@@ -6,6 +6,7 @@
 #include "storage/first_disk.hpp"
 #include "warden/door_keeper.hpp"
 #include "warden/inheritance.hpp"
+#include "warden/predecessor_reader.hpp"
 #include "warden/replica_keeper.hpp"
 #include "warden/state_store.hpp"
 #include "warden/vault_keeper.hpp"
@@ -94,6 +95,7 @@ struct Warden::Parts {
       links,    watch.verifier(),
       state,    [this](const WardenState& saved, Time since) {
         clocks.on_saved(saved.wardens, since); }};
+  PredecessorReader predecessor{settings, runtime, links, watch.verifier(), state};
   Pool pool{cluster, settings, key, runtime, clocks, state};
   ReplicaKeeper replicas{cluster, settings, runtime, state, pool, watch};
   VaultKeeper vault{cluster, settings, runtime, state, pool, watch};
@@ -161,7 +163,7 @@ struct Warden::Parts {
       alarms.push_back(
           {"too_many_wardens_replaced",
            fmt::format("the cluster has stopped: {} seats wait for a new warden's replica, and it "
-                       "bears {}: see `keelhold recover`",
+                       "bears {}: if that lasts, see `keelhold recover`",
                        waiting, cluster.f())});
     }
   }
@@ -267,6 +269,7 @@ Warden::Warden(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Warden::~Warden() = default;
 
 void Warden::on_agent_report(HostId host, AgentReport report) {
+  parts_->predecessor.on_report(host, report.record);
   if (parts_->store.on_report(host, report.record) && parts_->owes_rebuild) rebuild_now();
   report.record = {};
   parts_->pool.on_report(host, std::move(report));
@@ -351,7 +354,7 @@ Time Warden::poll() {
   }
   parts.doors.observe();
   parts.vault.observe();
-  parts.store.poll();
+  if (parts.predecessor.poll()) parts.store.poll();
   const Time wake = std::min(parts.clocks.poll(), now + beat);
   if (!is_clock_confirmed) return wake;
   parts.watch.set_added_hosts(parts.clocks.added_hosts());
@@ -361,6 +364,7 @@ Time Warden::poll() {
 Window Warden::window_of_vulnerability() const {
   const Parts& parts = *parts_;
   const Time now = parts.runtime.now();
+  if (parts.vault.is_refilling()) return {};
   // Not the state as it stands: if a restart loses an order to wipe a disk, that disk can be leased again.
   return keelhold::window_of_vulnerability(
       parts.store.saved(), Schedule(parts.settings, parts.cluster.seats()), parts.watch.verifier(),

@@ -31,8 +31,11 @@ bool is_takeover_complete(const WardenState& state, Duration max_lease, Time now
   const bool has_news_spread =
       state.announced &&
       now > *state.announced + time_to_spread(state.wardens.list) + max_lease + skew_allowance;
+  // it has given up its predecessor's disks, and its own leases on them have ended,
+  const bool has_left_old_disks =
+      state.inherited.empty() && now > state.inherited_leases_end + skew_allowance;
   // and a replica of its own has voted while the seat held the whole journal.
-  return has_news_spread && state.has_regained_history;
+  return has_news_spread && state.has_regained_history && has_left_old_disks;
 }
 
 // The formula covers the leases and disks in the state, at their true ages. This says that there are no

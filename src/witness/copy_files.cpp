@@ -163,8 +163,22 @@ Expected<> CopyFiles::create_both() {
   return files_->sync_names();
 }
 
+// A file that has been removed or replaced still takes every write and sync, and keeps none.
+Expected<> CopyFiles::open_again() {
+  for (const std::size_t half : {0, 1}) {
+    const u64 known_size = std::exchange(halves_.at(half), {}).size;
+    auto file = files_->open(file_name(slot_, half));
+    const auto size = file.and_then([](const auto& opened) { return opened->size(); });
+    if (is_unreadable(size)) return tl::unexpected(size.error());
+    has_list_ = has_list_ && size && *size >= growth_bytes;
+    if (has_list_) halves_.at(half) = {std::move(*file), std::clamp<u64>(known_size, growth_bytes, *size)};
+  }
+  return {};
+}
+
 Expected<> CopyFiles::begin_list(ByteView record) {
   records_ = 0;
+  if (has_list_) KEELHOLD_TRY(open_again());
   if (!has_list_) KEELHOLD_TRY(create_both());
   const Bytes pages = pages_of(record, ++generation_, 0);
   KEELHOLD_TRY(write(1 - in_use_, 0, pages));

@@ -43,6 +43,7 @@ class CopyFiles {
   };
 
   Expected<> create_both();
+  Expected<> open_again();
   Expected<> write(std::size_t half, u64 offset, ByteView pages);
 
   Files* files_;

@@ -54,14 +54,23 @@ Expected<> format_founding_copy(const Cluster& cluster, Seat seat, Files& files,
   return CopyFiles(files, 0).begin_list(encode(Whole{cluster.id(), seat, owner}));
 }
 
-std::vector<CopyOwner> find_copy_owners(const Cluster& cluster, Seat seat, Files& files) {
-  std::vector<CopyOwner> owners;
+std::vector<FoundCopy> find_copies(const Cluster& cluster, Seat seat, Files& files) {
+  std::vector<FoundCopy> found;
   for (const std::size_t slot : CopyFiles::slots(files).value_or(std::vector<std::size_t>{})) {
     auto copy = CopyFiles::read(files, slot);
     if (!copy) continue;
-    if (auto whole = whole_in(copy->take_records(), cluster, seat).value_or(std::nullopt))
-      owners.push_back(std::move(whole->owner));
+    std::vector<Bytes> pieces = copy->take_records();
+    auto whole = whole_in(pieces, cluster, seat).value_or(std::nullopt);
+    if (!whole) continue;
+    pieces.front() = std::move(whole->piece);
+    found.push_back({std::move(whole->owner), std::move(pieces)});
   }
+  return found;
+}
+
+std::vector<CopyOwner> find_copy_owners(const Cluster& cluster, Seat seat, Files& files) {
+  std::vector<CopyOwner> owners;
+  for (FoundCopy& copy : find_copies(cluster, seat, files)) owners.push_back(std::move(copy.owner));
   return latest_of(std::move(owners));
 }
 

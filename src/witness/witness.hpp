@@ -87,7 +87,14 @@ bool is_replica_of(Verifier& verifier, Seat seat, const PublicKey& key, const Wi
 Expected<> format_founding_copy(const Cluster& cluster, Seat seat, Files& files,
                                 Incarnation incarnation = first_incarnation);
 
-// As a witness on these files would report them. Changes nothing, and leaves out what is unreadable.
+struct FoundCopy {
+  CopyOwner owner;
+  std::vector<Bytes> pieces;
+};
+
+// Changes nothing, and leaves out what is damaged or unreadable.
+std::vector<FoundCopy> find_copies(const Cluster& cluster, Seat seat, Files& files);
+// As a witness on these files would report them.
 std::vector<CopyOwner> find_copy_owners(const Cluster& cluster, Seat seat, Files& files);
 
 }  // namespace keelhold

@@ -23,14 +23,15 @@ class Check {
   explicit Check(const Options& options) : options_(options), answers_(options.rows_in_memory) {}
 
   Totals run() {
-    LineReader journal(options_.journal);
-    auto entry = options_.longest_statement ? replay_history(journal) : read_entry(journal);
+    JournalReader journal(options_.journal);
+    auto entry = options_.longest_statement ? replay_history(journal) : journal.next();
     for (const auto& path : options_.records) read_record(path);
     answers_.finish_adding();
-    for (; entry; entry = read_entry(journal)) {
+    for (; entry; entry = journal.next()) {
       meet_answers_before({entry->position, true});
       replay(*entry);
-      meet_senders(*entry);
+      // A record has only transfers. One that claims another entry's place is found lost at the next turn.
+      if (entry->type == Type::transfer) meet_senders(*entry);
     }
     meet_answers_before({UINT64_MAX, true});
     if (answers_.peek() != nullptr) fail_as_lost(*answers_.peek());
@@ -58,7 +59,7 @@ class Check {
   }
 
   // Returns the first entry that a record may speak of.
-  std::optional<Entry> replay_history(LineReader& journal) {
+  std::optional<Entry> replay_history(JournalReader& journal) {
     for (const auto& path : options_.records) {
       LineReader reader(path);
       take_header(reader);
@@ -66,8 +67,8 @@ class Check {
     for (uint64_t account = 0; account < shape_.accounts; ++account) {
       model_->remember_newest(account, *options_.longest_statement + 1);
     }
-    auto entry = read_entry(journal);
-    for (; entry && entry->position < recorded_from_; entry = read_entry(journal)) replay(*entry);
+    auto entry = journal.next();
+    for (; entry && entry->position < recorded_from_; entry = journal.next()) replay(*entry);
     return entry;
   }
 
@@ -77,6 +78,7 @@ class Check {
     // A run may use only some of the gateways.
     header.shape.gateways = shape_.gateways = std::max(shape_.gateways, header.shape.gateways);
     if (header.shape != shape_) reader.fail("a record of another ledger");
+    model_->open_with_gateways(shape_.gateways);
     recorded_from_ = std::min(recorded_from_, options_.whole_journal ? 0 : header.first_position);
     return header;
   }
@@ -84,20 +86,20 @@ class Check {
   void read_record(const std::string& path) {
     LineReader reader(path);
     const auto header = take_header(reader);
+    records_.push_back({header.first_position});
     while (auto row = read_row(reader)) {
-      row->record = static_cast<uint16_t>(records_.size());
+      row->record = static_cast<uint16_t>(records_.size() - 1);
       take(*row);
     }
-    records_.push_back({header.first_position});
   }
 
   void take(const Row& row) {
-    if (row.op == Op::transfer && !sent_ids_.insert(row.gateway, row.write.id)) {
-      fail("id reused", row, "the gateway gave this id to another transfer too");
+    if (row.op == Op::transfer && row.write.id != 0 && !sent_ids_.insert(row.gateway, row.write.id)) {
+      fail("id reused", row, "another transfer got this id too");
     }
     if (row.outcome == Outcome::unknown) {
       ++totals_.unknown;
-      if (row.op == Op::transfer) unanswered_.emplace(std::pair{row.gateway, row.write.id}, row);
+      if (row.op == Op::transfer) unanswered_.emplace(waiting_place(row), row);
       return;
     }
     if (row.op == Op::statement && row.statement.length > options_.longest_statement.value_or(UINT64_MAX)) {
@@ -146,16 +148,40 @@ class Check {
     ++totals_.entries;
     if (last_position_ >= entry.position) fail("journal out of order", entry, "positions must rise");
     last_position_ = entry.position;
-    if (entry.transfer.gateway >= shape_.gateways) fail("invented transfer", entry, "no such gateway");
-    if (!settled_ids_.insert(entry.transfer.gateway, entry.transfer.id)) {
+    if (entry.transfer.gateway >= model_->gateways()) fail("invented transfer", entry, "no such gateway");
+    const bool has_id = entry.type == Type::transfer || entry.transfer.id != 0;
+    if (has_id && !settled_ids_.insert(entry.transfer.gateway, entry.transfer.id)) {
       fail("id settled twice", entry, "an earlier entry has this gateway and id");
     }
-    const auto outcome = model_->settle(entry.position, entry.transfer);
-    if (entry.outcome != outcome)
-      fail("wrong verdict", entry, fmt::format("the replay gives {}", name(outcome)));
+    try {
+      const auto outcome = model_->settle(entry);
+      if (entry.outcome != outcome)
+        fail("wrong verdict", entry, fmt::format("the replay gives {}", name(outcome)));
+    } catch (const ImpossibleEntry& flaw) {
+      fail("impossible entry", entry, flaw.what());
+    }
   }
 
-  // An id has one entry, so a resend that matches an entry got the first verdict.
+  // A gateway learns a transfer's id with its answer. So an unanswered one is known by its id only if a
+  // resend told it, and otherwise by its contents. Of equal ones, the first that was sent is the first to be
+  // settled.
+  using WaitingPlace = std::tuple<Transfer, uint64_t, uint64_t>;
+
+  WaitingPlace waiting_place(const Row& row) const {
+    const Transfer name = row.write.id == 0 ? row.transfer() : Transfer{row.gateway, row.write.id, 0, 0, 0};
+    return {name, records_[row.record].first_position, row.sent_us};
+  }
+
+  std::multimap<WaitingPlace, Row>::iterator find_unanswered(const Entry& entry) {
+    const auto& [gateway, id, debit, credit, amount] = entry.transfer;
+    for (const Transfer& name :
+         {Transfer{gateway, id, 0, 0, 0}, Transfer{gateway, 0, debit, credit, amount}}) {
+      const auto found = unanswered_.lower_bound({name, 0, 0});
+      if (found != unanswered_.end() && std::get<Transfer>(found->first) == name) return found;
+    }
+    return unanswered_.end();
+  }
+
   void meet_senders(const Entry& entry) {
     for (const Row& row : pop_place({entry.position, true})) {
       ++(row.op == Op::resend ? totals_.resends : totals_.transfers);
@@ -163,15 +189,23 @@ class Check {
         fail("answer differs from journal", row, fmt::format("the journal has {}", describe(entry)));
       }
     }
-    if (auto node = unanswered_.extract({entry.transfer.gateway, entry.transfer.id})) {
+    // A resend accounts for no entry, or one that paid a second time would go unnoticed.
+    bool has_sender = std::ranges::count(here_, Op::transfer, &Row::op) > 0;
+    if (const auto found = has_sender ? unanswered_.end() : find_unanswered(entry);
+        found != unanswered_.end()) {
+      const auto node = unanswered_.extract(found);
+      has_sender = true;
       ++totals_.unknown_but_settled;
       Row& row = here_.emplace_back(node.mapped());
       row.position = entry.position;
+      row.write.id = entry.transfer.id;
       if (row.transfer() != entry.transfer) {
         fail("altered transfer", row, fmt::format("the journal has {}", describe(entry)));
       }
     }
-    if (here_.empty() && entry.position >= recorded_from_)
+    if (!has_sender && !here_.empty() && entry.position >= recorded_from_)
+      fail("resend paid again", here_.front(), "no transfer accounts for its entry");
+    if (!has_sender && entry.position >= recorded_from_)
       fail("invented transfer", entry, "no client sent it");
     check_real_time();
   }
@@ -201,7 +235,7 @@ class Check {
   std::vector<Record> records_;
   uint64_t recorded_from_ = UINT64_MAX;
   RowSorter answers_;
-  std::map<std::pair<uint64_t, uint64_t>, Row> unanswered_;
+  std::multimap<WaitingPlace, Row> unanswered_;
   IdSet sent_ids_, settled_ids_;
   std::optional<uint64_t> last_position_;
   // The rows at the place that the replay has reached.

@@ -10,16 +10,24 @@ namespace checker {
 namespace {
 
 constexpr std::array<std::string_view, 4> op_names{"transfer", "resend", "balance", "statement"};
-constexpr std::array<std::string_view, 5> outcome_names{"ok", "invalid", "forbidden", "insufficient_funds",
-                                                        "unknown"};
-
-template <class Enum>
-Enum read_word(LineReader& reader, const auto& names) {
-  const auto word = reader.field();
-  const auto found = std::ranges::find(names, word);
-  if (found == names.end()) reader.fail(fmt::format("unexpected word '{}'", word));
-  return static_cast<Enum>(found - names.begin());
-}
+constexpr std::array<std::string_view, 18> outcome_names{"ok",
+                                                         "invalid",
+                                                         "forbidden",
+                                                         "insufficient_funds",
+                                                         "unknown",
+                                                         "member_suspended",
+                                                         "debit_blocked",
+                                                         "exceeds_net_debit_cap",
+                                                         "wrong_member",
+                                                         "credit_closed",
+                                                         "credit_blocked",
+                                                         "linked_failed",
+                                                         "exceeds_quota",
+                                                         "no_open_hold",
+                                                         "exceeds_pending_amount",
+                                                         "too_late",
+                                                         "exceeds_returnable_amount",
+                                                         "not_empty"};
 
 std::optional<uint64_t> read_optional_number(LineReader& reader) {
   if (reader.skip(",")) return std::nullopt;
@@ -84,6 +92,17 @@ uint64_t LineReader::number(char separator) {
   return value;
 }
 
+size_t LineReader::word(std::span<const std::string_view> names, char separator) {
+  const auto text = field(separator);
+  const auto found = std::ranges::find(names, text);
+  if (found == names.end()) fail(fmt::format("unexpected word '{}'", text));
+  return found - names.begin();
+}
+
+Outcome LineReader::outcome() {
+  return static_cast<Outcome>(word(outcome_names));
+}
+
 bool LineReader::skip(std::string_view text) {
   if (!rest_.starts_with(text)) return false;
   rest_.remove_prefix(text.size());
@@ -114,13 +133,13 @@ std::optional<Row> read_row(LineReader& record) {
   row.sent_us = record.number();
   const auto done_us = read_optional_number(record);
   row.gateway = record.number();
-  row.op = read_word<Op>(record, op_names);
+  row.op = static_cast<Op>(record.word(op_names));
   const auto id = record.number();
   row.a = record.number();
   row.b = read_optional_number(record).value_or(0);
   const auto amount = read_optional_number(record).value_or(0);
   if (!row.is_read()) row.write = {id, amount};
-  row.outcome = read_word<Outcome>(record, outcome_names);
+  row.outcome = record.outcome();
   const auto position = read_optional_number(record);
   read_value(record, row);
 
@@ -133,16 +152,6 @@ std::optional<Row> read_row(LineReader& record) {
   if (due_us > row.sent_us || row.sent_us > row.done_us) record.fail("due, sent and done are out of order");
   if (row.is_read() && id != 0) record.fail("a read with an id");
   return row;
-}
-
-std::optional<Entry> read_entry(LineReader& journal) {
-  if (!journal.next_line()) return std::nullopt;
-  const Entry entry{
-      journal.number(),
-      {journal.number(), journal.number(), journal.number(), journal.number(), journal.number()},
-      read_word<Outcome>(journal, outcome_names)};
-  if (!journal.at_end_of_line()) journal.fail("too many fields");
-  return entry;
 }
 
 }  // namespace checker

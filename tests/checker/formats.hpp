@@ -1,9 +1,11 @@
-// The two text formats that the checker reads: bench's record and audit's journal export.
+// bench's record, and what it has in common with audit's exports.
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <fstream>
 #include <optional>
+#include <span>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -16,7 +18,26 @@ struct BadInput : std::runtime_error {
 };
 
 enum class Op : uint8_t { transfer, resend, balance, statement };
-enum class Outcome : uint8_t { ok, invalid, forbidden, insufficient_funds, unknown };
+enum class Outcome : uint8_t {
+  ok,
+  invalid,
+  forbidden,
+  insufficient_funds,
+  unknown,
+  member_suspended,
+  debit_blocked,
+  exceeds_net_debit_cap,
+  wrong_member,
+  credit_closed,
+  credit_blocked,
+  linked_failed,
+  exceeds_quota,
+  no_open_hold,
+  exceeds_pending_amount,
+  too_late,
+  exceeds_returnable_amount,
+  not_empty
+};
 std::string_view name(Outcome outcome);
 
 struct Shape {
@@ -26,13 +47,7 @@ struct Shape {
 
 struct Transfer {
   uint64_t gateway, id, debit, credit, amount;
-  bool operator==(const Transfer&) const = default;
-};
-
-struct Entry {
-  uint64_t position;
-  Transfer transfer;
-  Outcome outcome;
+  auto operator<=>(const Transfer&) const = default;
 };
 
 // Stands for a statement's list of positions, so that every row has the same size.
@@ -69,9 +84,14 @@ class LineReader {
   // The text up to the next separator, or to the end of the line if there is none.
   std::string_view field(char separator = ',');
   uint64_t number(char separator = ',');
+  // The index of the next field among `names`.
+  size_t word(std::span<const std::string_view> names, char separator = ',');
+  Outcome outcome();
   // Consumes the text if the line goes on with it.
   bool skip(std::string_view text);
   bool at_end_of_line() const { return rest_.empty(); }
+  // What has not been read of the line.
+  std::string_view rest() const { return rest_; }
   uint64_t line_number() const { return line_number_; }
   [[noreturn]] void fail(std::string_view why) const;
 
@@ -90,6 +110,5 @@ struct RecordHeader {
 
 RecordHeader read_header(LineReader& record);
 std::optional<Row> read_row(LineReader& record);
-std::optional<Entry> read_entry(LineReader& journal);
 
 }  // namespace checker

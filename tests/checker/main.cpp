@@ -25,7 +25,8 @@ a model of the test ledger that shares no code with Keelhold:
                       no statement lists more. Entries from before the earliest record are then replayed first,
                       so a long history can come through a pipe while bench still writes the record
 
-Give it every run's record. Operators' funding is not in the export, so a funded ledger fails.
+Give it every run's record. If the ledger has more than transfers, export it with --detailed. The replay then
+judges every operation, expiry, operators' order and window too, though only transfers need a sender.
 Exits with 0 if all is well, 1 at the first broken promise, and 2 if the input cannot be judged.
 )";
 

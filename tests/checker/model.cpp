@@ -3,48 +3,289 @@
 #include <algorithm>
 
 namespace checker {
+namespace {
 
-Model::Model(const Shape& shape)
-    : shape_(shape), balances_(shape.accounts, shape.opening_balance), pasts_(shape.accounts) {}
+using enum Outcome;
+
+constexpr Wide second = 1'000'000;
+constexpr Wide thirty_days = Wide{30} * 86'400 * second;
+constexpr uint64_t expiries_per_block = 1024;
+
+bool has_same_money(const Transfer& one, const Transfer& other) {
+  return std::tie(one.debit, one.credit, one.amount) == std::tie(other.debit, other.credit, other.amount);
+}
+
+}  // namespace
+
+Model::Model(const Shape& shape) : shape_(shape), money_(Wide{shape.accounts} * shape.opening_balance) {
+  accounts_.reserve(shape.accounts);
+  for (uint64_t account = 0; account < shape.accounts; ++account)
+    accounts_.push_back({shape.opening_balance, 0, static_cast<uint32_t>(account % shape.institutions)});
+  for (uint64_t id = 0; id < std::min(shape.institutions, max_members); ++id) add_member(id);
+  open_with_gateways(shape.gateways);
+}
+
+void Model::open_with_gateways(uint64_t count) {
+  while (gateways_.size() < count) gateways_.push_back({gateways_.size() % shape_.institutions});
+}
 
 void Model::remember_newest(uint64_t account, uint64_t entries) {
-  if (account >= shape_.accounts) return;
   auto& needed = pasts_[account].needed;
   needed = std::max(needed, entries);
 }
 
-Outcome Model::settle(uint64_t position, const Transfer& transfer) {
-  const auto& [gateway, id, debit, credit, amount] = transfer;
-  if (credit >= shape_.accounts || amount == 0 || debit == credit) return Outcome::invalid;
-  if (const auto outcome = read_outcome(gateway, debit); outcome != Outcome::ok) return outcome;
-  if (balances_[debit] < amount) return Outcome::insufficient_funds;
-  balances_[debit] -= amount;
-  balances_[credit] += amount;
-  note(debit, position);
-  note(credit, position);
-  return Outcome::ok;
-}
-
 Outcome Model::read_outcome(uint64_t gateway, uint64_t account) const {
-  if (account >= shape_.accounts) return Outcome::invalid;
-  if (account % shape_.institutions != gateway % shape_.institutions) return Outcome::forbidden;
-  return Outcome::ok;
+  if (account >= accounts_.size()) return invalid;
+  return gateway < gateways_.size() && accounts_[account].member == gateways_[gateway].member ? ok
+                                                                                              : forbidden;
 }
 
 ListDigest Model::statement(uint64_t account, uint64_t entries) const {
-  const auto& positions = pasts_.at(account).positions;
   ListDigest digest;
+  const auto& positions = pasts_.at(account).positions;
   for (auto next = positions.rbegin(); next != positions.rend() && digest.length < entries; ++next) {
     digest.append(*next);
   }
   return digest;
 }
 
-void Model::note(uint64_t account, uint64_t position) {
-  auto& [needed, positions] = pasts_[account];
-  if (needed == 0) return;
-  if (positions.size() >= 2 * needed) positions.erase(positions.begin(), positions.end() - needed);
+Outcome Model::settle(const Entry& entry) {
+  if (entry.window != 0) follow_time(entry);
+  const bool is_of_closing = entry.type == Type::window || entry.type == Type::window_closed;
+  require(totals_written_ == 0 || is_of_closing, "a window is half closed");
+  require(entry.detail("index") == next_index_, "a call is not whole");
+  next_index_ = next_index_ + 1 < entry.detail("count") ? next_index_ + 1 : 0;
+  if (is_of_closing) close_window(entry);
+  if (is_of_closing || entry.type == Type::void_ids) return ok;
+  if (entry.type == Type::expiry) return expire(entry);
+  if (entry.type == Type::transfer || entry.transfer.id != 0) return call(entry);
+  return order(entry) ? ok : invalid;
+}
+
+// The export does not show where blocks begin, but a later time is a new one.
+void Model::follow_time(const Entry& entry) {
+  require(entry.window == open_window_, "it is not in the open window");
+  if (entry.type == Type::set_time && entry.outcome == ok) {
+    ++era_;
+    expiries_.reset();
+    if (entry.time < time_) {
+      set_back_at_ = entry.position;
+      set_back_from_ = std::max(set_back_from_, time_);
+    }
+  } else {
+    require(entry.time >= time_, "time goes back");
+    if (entry.time > time_ && entry.type != Type::void_ids) expiries_ = 0;
+  }
+  time_ = entry.time;
+  if (!expiries_) return;
+  if (entry.type != Type::expiry)
+    require(hold_ranks_.empty() || !is_due(*hold_ranks_.begin()), "a hold should have expired");
+  if (entry.type != Type::expiry || ++*expiries_ == expiries_per_block) expiries_.reset();
+}
+
+Outcome Model::expire(const Entry& entry) {
+  require(!hold_ranks_.empty() && is_due(*hold_ranks_.begin()), "no hold is due");
+  const uint64_t first = std::get<2>(*hold_ranks_.begin());
+  require(entry.related == first && has_same_money(entry.transfer, holds_.at(first).transfer),
+          "another hold is due first");
+  reserve(holds_.at(first), -1);
+  return ok;
+}
+
+Outcome Model::call(const Entry& entry) {
+  const uint64_t member = gateways_.at(entry.transfer.gateway).member;
+  const auto signer = static_cast<uint64_t>(entry.detail("signer", entry.transfer.gateway));
+  require(signer < gateways_.size() && gateways_[signer].member == member && !gateways_[signer].is_revoked,
+          "its gateway is revoked, or another member's");
+  Member& caller = members_[member];
+  if (entry.type == Type::return_payment) drop_lapsed_returns(caller);
+  return entry.detail("atomic") != 0 ? linked_operation(entry, caller) : operation(entry, caller);
+}
+
+// The first entry says whether the call has failed. If it has, its operations are tried until one fails.
+Outcome Model::linked_operation(const Entry& entry, Member& caller) {
+  require(entry.type == Type::transfer || entry.type == Type::hold, "it cannot be atomic");
+  if (entry.detail("index") == 0) {
+    has_failed_ = entry.outcome != ok;
+    has_reason_ = false;
+  }
+  if (has_reason_) return linked_failed;
+  const Outcome outcome = operation(entry, caller);
+  require(has_failed_ || outcome == ok, "an atomic call with a decline has moved money");
+  if (!has_failed_) return ok;
+  if (outcome == ok) {
+    require(next_index_ != 0, "an atomic call has failed for no reason");
+    trials_.push_back(entry);
+    return linked_failed;
+  }
+  for (; !trials_.empty(); trials_.pop_back()) post(trials_.back(), -1);
+  has_reason_ = true;
+  return outcome;
+}
+
+Outcome Model::operation(const Entry& entry, Member& caller) {
+  const Transfer& sent = entry.transfer;
+  if (entry.type == Type::cancellation) return ok;
+  if (caller.suspension) return member_suspended;
+  if (entry.type == Type::transfer || entry.type == Type::hold) return pay_or_hold(entry, caller);
+  if (entry.type == Type::capture || entry.type == Type::void_hold) return end_hold(entry, caller);
+  if (entry.type == Type::return_payment) return pay_back(entry, caller);
+  if (entry.type == Type::opening) {
+    if (sent.amount < 1 || sent.amount > 1000) return invalid;
+    if (caller.accounts + sent.amount > caller.max_accounts || accounts_.size() + sent.amount > max_accounts)
+      return exceeds_quota;
+    require(entry.member == gateways_[sent.gateway].member, "it opens accounts for another member");
+    caller.accounts += sent.amount;
+    open_accounts(entry);
+    return ok;
+  }
+  require(entry.type == Type::account_state, "no call writes that type");
+  if (const Outcome outcome = read_outcome(sent.gateway, sent.credit); outcome != ok) return outcome;
+  const auto state = static_cast<AccountState>(entry.detail("state"));
+  if (state == AccountState::closed && accounts_[sent.credit].balance > 0) return not_empty;
+  accounts_[sent.credit].state = state;
+  return ok;
+}
+
+Outcome Model::pay_or_hold(const Entry& entry, Member& caller) {
+  const bool is_hold = entry.type == Type::hold;
+  const Wide timeout = entry.detail("timeout") * second;
+  if (is_hold && (timeout == 0 || timeout > thirty_days)) return invalid;
+  Outcome outcome = judge_accounts(entry.transfer, caller);
+  if (outcome == ok) outcome = judge_payment(entry, caller, is_hold && caller.holds >= caller.max_holds);
+  if (outcome != ok) return outcome;
+  require(entry.detail("expires_at", time_ + timeout) == time_ + timeout, "it expires at the wrong time");
+  post(entry, 1);
+  return ok;
+}
+
+Outcome Model::end_hold(const Entry& entry, Member& caller) {
+  const bool is_partial = entry.type == Type::capture && entry.detail("whole") == 0;
+  if (is_partial && entry.transfer.amount == 0) return invalid;
+  const auto found = holds_.find(entry.related.value_or(UINT64_MAX));
+  if (found == holds_.end() || is_due(found->second.rank)) return no_open_hold;
+  Transfer paid = found->second.transfer;
+  const bool is_payee = &owner(paid.credit) == &caller;
+  if (!is_payee && &owner(paid.debit) != &caller) return no_open_hold;
+  if (entry.type == Type::void_hold && !is_payee) return forbidden;
+  if (entry.type == Type::capture) {
+    if (is_partial && entry.transfer.amount > paid.amount) return exceeds_pending_amount;
+    if (is_debit_blocked(paid.debit)) return debit_blocked;
+    if (const Outcome outcome = judge_credit(paid.credit); outcome != ok) return outcome;
+  }
+  if (is_partial) paid.amount = entry.transfer.amount;
+  require(entry.outcome != ok || has_same_money(entry.transfer, paid), "it differs from its hold");
+  reserve(found->second, -1);
+  if (entry.type == Type::capture) move(paid, entry.position, 1);
+  return ok;
+}
+
+Outcome Model::pay_back(const Entry& entry, Member& caller) {
+  const uint64_t original = entry.related.value_or(UINT64_MAX);
+  const Wide paid_at = entry.detail("original_time");
+  if (original >= entry.position || paid_at < 0 || paid_at > time_) return invalid;
+  if (const Outcome outcome = judge_accounts(entry.transfer, caller); outcome != ok) return outcome;
+  const Wide deadline = paid_at + thirty_days;
+  if (deadline < time_ || (original < set_back_at_ && deadline < set_back_from_)) return too_late;
+  const auto row = caller.returns.find(original);
+  const bool is_new = row == caller.returns.end();
+  const Returned before = is_new || row->second.deadline < time_ ? Returned{} : row->second;
+  const Wide sum = before.sum + entry.transfer.amount;
+  if (sum > entry.detail("original_amount")) return exceeds_returnable_amount;
+  const Outcome outcome =
+      judge_payment(entry, caller, is_new && Wide{caller.returns.size()} >= caller.max_returns);
+  if (outcome != ok) return outcome;
+  caller.returns[original] = {std::max(before.deadline, deadline), sum};
+  move(entry.transfer, entry.position, 1);
+  return ok;
+}
+
+void Model::drop_lapsed_returns(Member& member) const {
+  for (int dropped = 0; dropped < 2; ++dropped) {
+    const auto first =
+        std::ranges::min_element(member.returns, {}, [](const auto& row) { return row.second.deadline; });
+    if (first != member.returns.end() && first->second.deadline < time_) member.returns.erase(first);
+  }
+}
+
+Outcome Model::judge_accounts(const Transfer& transfer, const Member& caller) {
+  const auto& [gateway, id, debit, credit, amount] = transfer;
+  if (std::max(debit, credit) >= accounts_.size() || amount == 0 || debit == credit) return invalid;
+  return &owner(debit) == &caller ? ok : forbidden;
+}
+
+Outcome Model::judge_payment(const Entry& entry, const Member& caller, bool is_past_quota) {
+  const auto& [gateway, id, debit, credit, amount] = entry.transfer;
+  if (is_debit_blocked(debit)) return debit_blocked;
+  if (accounts_[debit].balance - accounts_[debit].reserved < amount) return insufficient_funds;
+  if (caller.cap >= 0 && crosses_members(entry.transfer) && caller.debt + amount > caller.cap)
+    return exceeds_net_debit_cap;
+  if (is_past_quota) return exceeds_quota;
+  const uint32_t payee = accounts_[credit].member;
+  return entry.detail("expected_member", payee) == payee ? judge_credit(credit) : wrong_member;
+}
+
+bool Model::is_debit_blocked(uint64_t account) {
+  return accounts_[account].state != AccountState::active || owner(account).suspension;
+}
+
+Outcome Model::judge_credit(uint64_t account) {
+  if (accounts_[account].state == AccountState::closed) return credit_closed;
+  return accounts_[account].state == AccountState::frozen || owner(account).suspension ? credit_blocked : ok;
+}
+
+void Model::post(const Entry& entry, int sign) {
+  if (entry.type == Type::transfer) return move(entry.transfer, entry.position, sign);
+  reserve({entry.transfer, {era_, time_ + (entry.detail("timeout") * second), entry.position}}, sign);
+}
+
+void Model::move(const Transfer& transfer, uint64_t position, int sign) {
+  const Wide amount = Wide{transfer.amount} * sign;
+  accounts_[transfer.debit].balance -= static_cast<uint64_t>(amount);
+  accounts_[transfer.credit].balance += static_cast<uint64_t>(amount);
+  note(transfer.debit, position, sign);
+  note(transfer.credit, position, sign);
+  if (!crosses_members(transfer)) return;
+  Member& payer = owner(transfer.debit);
+  payer.debt += amount;
+  payer.totals.paid += amount;
+  payer.totals.paid_count += sign;
+  Member& payee = owner(transfer.credit);
+  payee.debt -= amount;
+  payee.totals.received += amount;
+  payee.totals.received_count += sign;
+}
+
+void Model::reserve(Hold hold, int sign) {
+  const Wide amount = Wide{hold.transfer.amount} * sign;
+  accounts_[hold.transfer.debit].reserved += static_cast<uint64_t>(amount);
+  Member& payer = owner(hold.transfer.debit);
+  payer.holds += sign;
+  if (crosses_members(hold.transfer)) payer.debt += amount;
+  if (sign > 0) {
+    holds_.emplace(std::get<2>(hold.rank), hold);
+    hold_ranks_.insert(hold.rank);
+  } else {
+    holds_.erase(std::get<2>(hold.rank));
+    hold_ranks_.erase(hold.rank);
+  }
+}
+
+void Model::note(uint64_t account, uint64_t position, int sign) {
+  const auto past = pasts_.find(account);
+  if (past == pasts_.end()) return;
+  auto& [needed, positions] = past->second;
+  if (sign < 0) return positions.pop_back();
+  // Trials may yet be taken back, and must not push anything out.
+  if (positions.size() >= 2 * needed && trials_.empty())
+    positions.erase(positions.begin(), positions.end() - static_cast<ptrdiff_t>(needed));
   positions.push_back(position);
+}
+
+void Model::open_accounts(const Entry& entry) {
+  require(entry.outcome != ok || entry.transfer.credit == accounts_.size(),
+          "those are not the next accounts");
+  accounts_.insert(accounts_.end(), entry.transfer.amount, {.member = static_cast<uint32_t>(entry.member)});
 }
 
 }  // namespace checker

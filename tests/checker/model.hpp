@@ -1,36 +1,154 @@
 #pragma once
 
+#include <set>
+#include <tuple>
+#include <unordered_map>
 #include <vector>
 
-#include "formats.hpp"
+#include "journal_reader.hpp"
 
 namespace checker {
 
-// The test ledger, as simply as it can be said. Money only ever moves from one account to another, so a
-// cluster that agrees with this model has conserved it.
+// The entry could not be there, whatever its outcome.
+struct ImpossibleEntry : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// The rules of docs/auditor/entries.md, as simply as they can be said. Only the operators create or destroy
+// money, so a cluster that agrees with this model has conserved it.
 class Model {
  public:
   explicit Model(const Shape& shape);
 
-  // Call before the replay. Only as much of an account's past is kept as some statement will need.
+  // Call these two before the replay. Only as much of an account's past is kept as some statement will need.
   void remember_newest(uint64_t account, uint64_t entries);
+  void open_with_gateways(uint64_t count);
 
-  Outcome settle(uint64_t position, const Transfer& transfer);
+  // Applies the entry as the rules decide it, and returns their outcome. May throw ImpossibleEntry.
+  Outcome settle(const Entry& entry);
+  uint64_t gateways() const { return gateways_.size(); }
   Outcome read_outcome(uint64_t gateway, uint64_t account) const;
-  uint64_t balance(uint64_t account) const { return balances_[account]; }
+  uint64_t balance(uint64_t account) const { return accounts_[account].balance; }
   ListDigest statement(uint64_t account, uint64_t entries) const;
 
  private:
+  static constexpr Wide default_quota = 10'000;
+  static constexpr uint64_t max_members = 65'536;
+  static constexpr uint64_t max_accounts = 1'000'000'000;
+
+  struct Account {
+    uint64_t balance = 0;
+    uint64_t reserved = 0;
+    uint32_t member = 0;
+    AccountState state = AccountState::active;
+  };
+
+  struct Gateway {
+    uint64_t member = 0;
+    bool is_revoked = false;
+    bool is_stopped = false;
+    std::optional<uint64_t> last_stop{};
+  };
+
+  struct Returned {
+    Wide deadline = 0;
+    Wide sum = 0;
+  };
+
+  struct Totals {
+    Wide paid_count = 0, paid = 0, received_count = 0, received = 0, funded = 0, defunded = 0;
+    bool operator==(const Totals&) const = default;
+  };
+
+  struct Member {
+    std::optional<uint64_t> suspension;
+    Wide cap = -1;  // none
+    Wide max_accounts = default_quota, max_holds = default_quota, max_returns = default_quota;
+    Wide accounts = 0, holds = 0, debt = 0;
+    std::map<uint64_t, Returned> returns;  // by original
+    Totals totals;
+    std::map<uint64_t, Wide> nets;  // of unsettled windows
+  };
+
+  // Holds fall due in this order.
+  using HoldRank = std::tuple<uint64_t /*era*/, Wide /*expiry*/, uint64_t /*position*/>;
+
+  struct Hold {
+    Transfer transfer;
+    HoldRank rank;
+  };
+
   struct Past {
     uint64_t needed = 0;
     std::vector<uint64_t> positions;
   };
 
-  void note(uint64_t account, uint64_t position);
+  static void require(bool holds, const char* otherwise) {
+    if (!holds) throw ImpossibleEntry(otherwise);
+  }
+
+  Member& owner(uint64_t account) { return members_[accounts_[account].member]; }
+  bool crosses_members(const Transfer& transfer) const {
+    return accounts_[transfer.debit].member != accounts_[transfer.credit].member;
+  }
+
+  void follow_time(const Entry& entry);
+  bool is_due(const HoldRank& rank) const { return std::get<0>(rank) < era_ || std::get<1>(rank) <= time_; }
+  Outcome expire(const Entry& entry);
+  Outcome call(const Entry& entry);
+  Outcome linked_operation(const Entry& entry, Member& caller);
+  Outcome operation(const Entry& entry, Member& caller);
+  Outcome pay_or_hold(const Entry& entry, Member& caller);
+  Outcome end_hold(const Entry& entry, Member& caller);
+  Outcome pay_back(const Entry& entry, Member& caller);
+  void drop_lapsed_returns(Member& member) const;
+  Outcome judge_accounts(const Transfer& transfer, const Member& caller);
+  Outcome judge_payment(const Entry& entry, const Member& caller, bool is_past_quota);
+  bool is_debit_blocked(uint64_t account);
+  Outcome judge_credit(uint64_t account);
+  // With a `sign` of -1, each of these takes itself back.
+  void post(const Entry& entry, int sign);
+  void move(const Transfer& transfer, uint64_t position, int sign);
+  void reserve(Hold hold, int sign);
+  void note(uint64_t account, uint64_t position, int sign);
+  void open_accounts(const Entry& entry);
+
+  // In model_orders.cpp. Those that return a bool say whether the order was valid.
+  bool order(const Entry& entry);
+  bool fund(const Transfer& transfer);
+  bool defund(const Transfer& transfer);
+  bool admit(uint64_t gateway, uint64_t member, std::optional<uint64_t> stop);
+  bool settle_window(Wide window);
+  void close_window(const Entry& entry);
+  void add_member(uint64_t id);
 
   Shape shape_;
-  std::vector<uint64_t> balances_;
-  std::vector<Past> pasts_;
+  std::vector<Account> accounts_;
+  std::vector<Gateway> gateways_;
+  std::unordered_map<uint64_t, Member> members_;
+  std::vector<uint64_t> joined_;  // the members, in that order
+  std::unordered_map<uint64_t, Past> pasts_;
+  std::map<uint64_t, Hold> holds_;
+  std::set<HoldRank> hold_ranks_;
+  Wide money_;
+  Wide serial_ = 0;
+  Wide version_ = 2;
+
+  int64_t time_ = 0;
+  uint64_t era_ = 0;
+  uint64_t set_back_at_ = 0;
+  int64_t set_back_from_ = 0;
+  std::optional<uint64_t> expiries_;  // so far, while a block is known to have no other entry
+
+  uint64_t open_window_ = 1;
+  uint64_t settled_windows_ = 0;
+  size_t totals_written_ = 0;  // while the open window is being closed
+
+  // Of the call that is under way.
+  Wide next_index_ = 0;
+  bool has_failed_ = false;  // it is atomic, and its first entry is a decline
+  bool has_reason_ = false;
+  std::vector<Entry> trials_;  // posted until the reason is met
 };
 
 }  // namespace checker

@@ -5,6 +5,7 @@ import subprocess
 import tempfile
 import zlib
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,7 @@ from harness import Cluster  # noqa: E402
 from harness.drive import Drive, own_mounts  # noqa: E402
 from harness.fixtures import Fixture  # noqa: E402
 from harness.gateway import HttpGateway  # noqa: E402
+from harness.trouble import TroubledCluster  # noqa: E402
 from storm.network import own_network  # noqa: E402
 
 # Even a light load then seals a segment every few seconds, so that the vaults have work.
@@ -92,18 +94,38 @@ def move_to_tmpfs(scratch, mounts, request):
 
 
 @pytest.fixture
+def service(request):
+    """An S3 server of the test's own."""
+    from harness.s3 import Radosgw  # only these tests need boto3
+
+    server = Radosgw(Path(tempfile.mkdtemp(prefix="radosgw-")))
+    request.addfinalizer(lambda: shutil.rmtree(server.home))
+    request.addfinalizer(server.stop)
+    server.start()
+    return server
+
+
+@pytest.fixture
 def new_cluster(scratch, request):
     """new_cluster(replicas=7, rebuild_period="20s", ...) starts a cluster; keywords are flags of `up`."""
 
-    def start(**flags):
+    def start(kind=Cluster, **flags):
         if "history" not in flags:
             flags.setdefault("segment_bits", SMALL_SEGMENT_BITS)
-        cluster = Cluster(Path(tempfile.mkdtemp(prefix="c", dir=scratch)), **flags)
+        cluster = kind(Path(tempfile.mkdtemp(prefix="c", dir=scratch)), **flags)
         request.addfinalizer(cluster.destroy)
         cluster.up()
         return cluster
 
     return start
+
+
+@pytest.fixture
+def troubled_cluster(network, mounts, new_cluster):
+    """troubled_cluster(slow_disks=[1], sites=True, ...) starts a TroubledCluster; other keywords are flags of `up`."""
+    if not all(Path(device).exists() for device in ("/dev/fuse", "/dev/net/tun")):
+        pytest.skip("needs FUSE and TUN devices")
+    return partial(new_cluster, TroubledCluster)
 
 
 @pytest.fixture

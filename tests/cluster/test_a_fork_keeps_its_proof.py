@@ -24,8 +24,8 @@ def kill(processes):
     wait_until("they are gone", lambda: not any(process.alive() for process in processes))
 
 
-@pytest.mark.parametrize("witness_was", ["paused", "off"])
-def test_the_seat_with_the_true_block_keeps_it(cluster, witness_was):
+@pytest.mark.parametrize("witness_was, reads", [("paused", 1), ("off", 1), pytest.param("paused", 20, id="R413")])
+def test_the_seat_with_the_true_block_keeps_it(cluster, witness_was, reads):
     """Three whole seats come back from snapshots, which is more than any rule can bear, and spend the same money again."""
     money = cluster.shape.opening_balance
     cluster.wait_until_whole()
@@ -36,7 +36,8 @@ def test_the_seat_with_the_true_block_keeps_it(cluster, witness_was):
             shutil.copytree(home, cluster.home / "snapshots" / home.name)
     with paused(cluster.seat_processes(RESTORED[0])):  # so that the witness has a part in it
         paid = cluster.json("transfer", 0, 1, money)
-        cluster.json("balance", 0)
+        for _ in range(reads):
+            cluster.json("balance", 0)
     assert paid["outcome"] == "ok"
 
     with paused(witness):

@@ -1,6 +1,7 @@
 """W151: a part of the journal that no seat has is reported at once, and one copy of it mends every seat."""
 
 import re
+from pathlib import Path
 
 import pytest
 
@@ -20,6 +21,14 @@ def seats_that_report(cluster, number):
     return [seat["seat"] for seat in cluster.seats() if any(map(names_it, seat["alarms"]))]
 
 
+def wait_until_no_replay_makes_it_again(cluster):
+    """A replica that resumes from an earlier checkpoint seals the segment anew, and the stores are rightly repaired."""
+    for seat in cluster.seats():
+        wait_until("it has a later checkpoint", lambda seat=seat: any(
+            int(file.name.removeprefix("checkpoint-")) >= int(seat["executed"])
+            for file in Path(seat["data_dir"]).glob("checkpoint-*[0-9]")))
+
+
 @pytest.mark.parametrize("number, is_running", [(0, False), (2, False), (0, True), (2, True)])
 def test_a_segment_that_is_gone_everywhere_is_reported_at_once(new_cluster, number, is_running):
     # The scrub makes one pass a period at most, and nothing else need read a running store's old files.
@@ -29,6 +38,7 @@ def test_a_segment_that_is_gone_everywhere_is_reported_at_once(new_cluster, numb
     wait_until("only the stores have it", lambda: len(files_of(cluster, number + 8)) == 4 and not any(cluster.dir.glob(on_replicas)))
     assert not seats_that_report(cluster, number)
     if not is_running:
+        wait_until_no_replay_makes_it_again(cluster)
         cluster.kill_everything()
     with paused(cluster.processes()):
         files = files_of(cluster, number)

@@ -63,4 +63,4 @@ def test_an_empty_reference_is_no_reference_and_hides_no_id(cluster):
     cluster.run("transfer", 0, 1, 5, "--reference=--json")
     said = cluster.json("statement", 0)
     assert said["balance"] == 970
-    assert [bytes.fromhex(line["reference"]).rstrip(b"\0") for line in said["transfers"]] == [b"--json", b""]
+    assert [line["reference"] for line in said["transfers"]] == ["--json", ""]

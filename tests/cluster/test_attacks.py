@@ -33,6 +33,7 @@ class Acts:
     is_caught_by_gateways: bool = False
     # What it can do only in a second seat. Such a kind's quick test is the one in which it roams.
     after_moving: tuple = ()
+    is_shunned: bool = False
 
 
 KINDS = {
@@ -43,12 +44,16 @@ KINDS = {
     "equivocate": Acts(("sent two batches", "attested two headers"), ("proposed two blocks",)),
     "two-faced": Acts((), ("proposed two blocks",)),
     "starve": Acts(("withheld a message",), ("withheld a proposal",)),
+    "withhold-batches": Acts(("withheld a batch", "withheld a vote")),
+    "rival-batches": Acts(("sent a rival batch", "withheld a vote")),
+    "spoil-tags": Acts(("spoiled tags", "withheld a vote"), ("proposed without a proof",)),
     "lie": Acts(("false result",), is_caught_by_gateways=True),
     "mint": Acts(("replayed a transfer", "posed as a gateway", "forged a request")),
     "slow-door": Acts(("held an answer",)),
     "bad-state": Acts(("advertised false state", "advertised false history", "served false|trickled")),
-    "flood": Acts(("repacked", "empty operations", "fetches", "view changes", "largest message", "small messages",
-                   "connection")),
+    "flood": Acts(("fetches",), is_shunned=True),
+    "flood-carefully": Acts(("repacked", "empty operations", "fetches", "view changes", "largest message", "small messages",
+                             "connection")),
     "garbage": Acts(("sent a peer a mutant", "sent a caller a mutant", "garbled a result", "sent malformed bytes"),
                     is_caught_by_gateways=True),
     "destroy": Acts(("rolled back a file", "overwrote a file", "erased a file")),
@@ -63,8 +68,8 @@ KINDS = {
 MISCHIEF = {
     "bad-signatures": ("sent a bad signature", "told: refused"),
     "bad-tags": ("a tag for the door alone", "told: refused"),
-    "two-contents": ("two contents", "told: decided_earlier"),
-    "far-ids": ("sent a far id", "told: too_early"),
+    "two-contents": ("two contents", "told: known"),
+    "far-ids": ("sent a far id", "told: behind"),
     "flood": ("the largest request", "sent a query", "told: ok"),
     "single-transfers": ("sent a transfer", "told: ok"),
     "idle-connections": ("left a connection idle", "left a handshake unfinished"),
@@ -90,8 +95,29 @@ def lead_until(cluster, attacker, act):
     wait_until(f"the leader has {act}", has_acted)
 
 
+def equivocate_as_leader(cluster, seat, attacks):
+    """An attacker whose first act is a false vote is convicted before it proposes, and so is each of its successors. It begins anew."""
+    def attempt():
+        if (leader := cluster.leader()) != seat:
+            return cluster.rebuild(leader)
+        with ExitStack() as trial:
+            attacker = trial.enter_context(Attacker(cluster, "--seat", seat, "--persist", "equivocate"))
+            wait_until("it has equivocated", lambda: any(attacker.has_said(f"{act} two blocks") for act in ("proposed", "prepared")))
+            cluster.wait_for_progress()
+            if not attacker.has_said("proposed two blocks"):
+                return None
+            attacks.push(trial.pop_all())
+            return attacker
+
+    return wait_until("the leader has proposed two blocks", attempt)
+
+
 def crashes(cluster, seats):
     return [line for seat in seats for line in cluster.log(seat).splitlines() if CRASH.search(line)]
+
+
+def shunned_by(cluster, seats):
+    return {(role, int(of)) for seat in seats for role, of in re.findall(r"shuns the (\w+) of seat (\d+)", cluster.log(seat))}
 
 
 @pytest.mark.parametrize("kind, replicas, place", matrix())
@@ -103,7 +129,10 @@ def test_f_hostile_seats_gain_nothing(new_cluster, kind, replicas, place):
     honest = [seat for seat in range(replicas) if seat not in hostile]
     acts = KINDS[kind]
     with ExitStack() as attacks:
-        attackers = [attacks.enter_context(Attacker(cluster, "--seat", seat, "--persist", kind)) for seat in hostile]
+        gives_itself_away = (kind, place) == ("equivocate", "leader")
+        attackers = [attacks.enter_context(Attacker(cluster, "--seat", seat, "--persist", kind)) for seat in hostile[gives_itself_away:]]
+        if gives_itself_away:
+            attackers.insert(0, equivocate_as_leader(cluster, first, attacks))
         assert [attacker.seat() for attacker in attackers] == hostile
         for act in acts.as_leader if place == "leader" else ():
             lead_until(cluster, attackers[0], act)
@@ -113,12 +142,15 @@ def test_f_hostile_seats_gain_nothing(new_cluster, kind, replicas, place):
         attackers[0].wait_for(r"(?s)holds incarnation.*holds incarnation")
         for act in acts.always:
             wait_until(f"an attacker has {act}", lambda: any(attacker.has_said(act) for attacker in attackers))
+        culprits = {(role, seat) for role in ("replica", "door") for seat in hostile if acts.is_shunned}
+        wait_until("those who gave themselves away are shunned", lambda: culprits <= shunned_by(cluster, honest))
         cluster.wait_for_progress()
         report = load.finish()
         cluster.verify()
 
     assert (report["false_answers_caught"] > 0) == acts.is_caught_by_gateways
     assert not crashes(cluster, honest)
+    assert shunned_by(cluster, honest) == culprits
     accused = {proof["seat"] for proof in cluster.status()["evidence"]}
     assert accused <= set(hostile)
     if kind == "equivocate" and place == "leader":

@@ -2,6 +2,7 @@
 
 import csv
 import hashlib
+import shutil
 from collections import Counter
 
 from harness import machines, stores, wait_until
@@ -81,13 +82,74 @@ def test_audit_needs_no_vault_for_what_its_copy_has_and_does_not_trust_the_copy(
     cluster.down()
     tamper_with_the_first_segment(cluster)
     cluster.up()
-    assert cluster.json("audit", "--copy", copy)["accounts_compared"] == cluster.shape.accounts
+    cluster.transfer(0, 1, 5)
+    longer = cluster.home / "longer"
+    assert cluster.json("audit", "--copy", copy, "--save-copy", longer)["accounts_compared"] == cluster.shape.accounts
+    assert longer.stat().st_size > copy.stat().st_size and cluster.json("audit", "--copy", longer)["ok"]
+    assert ",0,1,5,ok\n" in cluster.run("audit", "--copy", longer, "--export", "/dev/stdout").stdout
+    assert "would write over" in cluster.run("audit", "--copy", copy, "--save-copy", copy, check=False).stderr
     # No rule looks at a transfer's reference, so only the hashes can tell.
     with open(copy, "r+b") as file:
         file.seek(100 * 86 + 40)
         file.write(b"altered")
     result = cluster.run("audit", "--copy", copy, check=False)
     assert result.returncode != 0 and "do not hash to the root" in result.stderr
+
+
+def test_audits_that_resume_see_each_entry_once_under_load_and_through_kills(new_cluster):
+    cluster = new_cluster(history="20MB")
+    state, export = cluster.home / "state", cluster.home / "export"
+    rows, net, ends = [], Counter(), [0]
+
+    def resume():
+        report = cluster.json("audit", "--state", state, "--export", export)
+        assert report["complete"] and int(report["resumed_at"]) == report["net_positions"]["from"] == ends[-1]
+        rows.extend(export.read_text().splitlines())
+        net.update({row["institution"]: int(row["net"]) for row in report["net_positions"]["institutions"]})
+        ends.append(report["entries"])
+        return report
+
+    load = cluster.start_load()
+    for seat in range(cluster.replicas):
+        resume()
+        cluster.wait_until_whole()
+        cluster.replica(seat).kill()
+        cluster.wait_for_progress()
+    load.finish()
+    last, whole = resume(), cluster.json("audit", "--export", export)
+    assert rows == export.read_text().splitlines() and ends == sorted(set(ends))
+    assert dict(net) == {row["institution"]: int(row["net"]) for row in whole["net_positions"]["institutions"]}
+    assert all(last[field] == whole[field] for field in ("journal_root", "settled", "declined", "money"))
+    assert state.stat().st_mode & 0o077 == 0
+    assert "leave --state out" in cluster.run("audit", "--state", state, "--from", 5, check=False).stderr
+
+    # It fetches nothing old.
+    cluster.down()
+    tamper_with_the_first_segment(cluster)
+    cluster.up()
+    resume()
+
+
+def test_an_audit_resumes_over_a_recovery_only_if_that_lost_nothing(cluster):
+    early, late = cluster.home / "early", cluster.home / "late"
+    cluster.transfer(0, 1, 5)
+    cluster.run("audit", "--state", early)
+    cluster.down()
+    backup = shutil.copytree(cluster.dir / "hosts", cluster.home / "backup")
+    cluster.up()
+    cluster.transfer(0, 1, 6)
+    cluster.run("audit", "--state", late)
+    saved = late.read_bytes()
+    cluster.down()
+    shutil.rmtree(cluster.dir / "hosts")
+    backup.rename(cluster.dir / "hosts")
+    cluster.run("recover")
+    cluster.up()
+    for _ in range(3):  # with fewer entries than were audited, as many, and more
+        assert cluster.json("audit", "--state", early)["ok"]
+        assert "a recovery has lost" in cluster.run("audit", "--state", late, check=False).stderr
+        cluster.run("transfer", 1, 2, 7)
+    assert late.read_bytes() == saved
 
 
 def test_net_positions_are_those_of_the_exported_rows(cluster):

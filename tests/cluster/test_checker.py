@@ -135,6 +135,22 @@ def test_refuses_to_judge(judge, name):
     assert judge(**planted(*MALFORMED[name])).returncode == 2
 
 
+def test_a_transfer_whose_id_was_never_learned_accounts_for_one_equal_entry(judge):
+    record = RECORD.replace("transfer,4,2,0,1,unknown", "transfer,0,2,0,1,unknown").replace("transfer,5,", "transfer,0,")
+    assert judge(records=[record]).stdout == judge().stdout
+    assert judge(records=[record + "220,220,230,0,resend,4,2,0,1,ok,7,\n"]).returncode == 0
+    # The equal one that was sent later cannot be it.
+    assert judge(records=["195,195,,0,transfer,0,2,0,1,unknown,,\n" + record]).returncode == 0
+    assert judge(records=[record.replace("170,170,", "195,195,")]).stderr.startswith("not linearizable")
+    for journal in JOURNAL.replace("7,0,4,2,0,1,", "7,0,4,2,0,9,"), JOURNAL + "9,0,5,2,0,1,ok\n":
+        assert judge(journal=journal, records=[record]).stderr.startswith("invented transfer")
+
+
+def test_a_resend_that_pays_under_a_new_id_is_found_out(judge):
+    result = judge(journal=JOURNAL + "9,1,5,3,1,7,ok\n", records=[RECORD + "220,220,230,1,resend,5,3,1,7,ok,9,\n"])
+    assert result.returncode == 1 and result.stderr.startswith("resend paid again")
+
+
 def test_records_have_clocks_of_their_own(judge):
     assert judge(records=[RECORD, "1,1,2,0,balance,0,0,0,0,ok,9,71\n"]).returncode == 0
 

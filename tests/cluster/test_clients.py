@@ -19,7 +19,7 @@ def typescript(scratch):
 
 
 def test_typescript_passes_its_own_tests_and_its_example_pays_once(typescript, new_cluster, new_gateway):
-    for name in ("receipt", "gateway"):
+    for name in ("receipt", "gateway", "retries"):
         run("node", [typescript / "test" / f"{name}.test.js"], check=True)
 
     cluster = new_cluster(shape=Shape(accounts=8, opening_balance=2**59))
@@ -32,6 +32,7 @@ def test_typescript_passes_its_own_tests_and_its_example_pays_once(typescript, n
         assert proof.endswith("attest that 2500 moved at position 301.")
         assert balance == f"Account 0 holds {2**59 + 301 - 2500}."
         assert len(statement) == 302 and statement[0].endswith("2500 from 0 to 1  rent")
+    run("node", [typescript / "test" / "clearing.js", gateway.url, new_gateway(cluster, "--gateway", 1).url], check=True)
 
 
 def test_receipts_and_keys_outlast_a_replaced_warden_and_a_recovery(typescript, new_cluster, new_gateway):
@@ -65,8 +66,8 @@ def test_the_cpp_library_is_installed_found_and_used(cluster):
         assert str(ROOT) not in outside_prefix, f"{file} needs the source tree"
     run("cmake", ["-S", ROOT / "clients" / "cpp", "-B", example, f"-DCMAKE_PREFIX_PATH={prefix}"], check=True)
     run("cmake", ["--build", example], check=True)
-    for turn in (1, 2):
-        files = [cluster.dir / "genesis", cluster.dir / "keys" / "gateways", cluster.home / "outbox"]
+    for key, turn in ("rent", 1), ("rent", 1), ("water", 2):
+        files = [cluster.dir / "genesis", cluster.dir / "keys" / "gateways", key]
         said = run(example / "pay", files, check=True).stdout
         assert said == f"transfer {turn}: ok\naccount 0 holds {1000 - 25 * turn}\n"
 

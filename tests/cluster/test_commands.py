@@ -137,7 +137,7 @@ def test_an_id_has_one_verdict_for_ever(cluster):
     cluster.verify()
 
 
-def test_a_payroll_file_larger_than_the_id_window(new_cluster):
+def test_a_payroll_file_of_many_calls(new_cluster):
     cluster = new_cluster(shape=Shape(opening_balance=15_000))
     payroll = [Row(0, 0, "transfer", 0, 1 + n % 199, 1) for n in range(20_000)]
     rows = cluster.ask(payroll + [Row(1, 0, "resend", depth) for depth in (1, 10_000, 20_000)])

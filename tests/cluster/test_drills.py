@@ -10,10 +10,6 @@ import pytest
 BENCH = Path(__file__).resolve().parents[2] / "bench"
 LIGHT = ["--accounts", 100_000, "--gateways", 100, "--rate", 500, "--check"]
 
-sys.path.insert(0, str(BENCH))
-
-from suite import lines  # noqa: E402
-
 
 def trial(*flags):
     command = [sys.executable, BENCH / "trial.py", *map(str, [*LIGHT, *flags])]
@@ -54,13 +50,3 @@ def test_only_impatient_gateways_resend_to_a_stalled_cluster():
 
 def test_impatient_gateways_are_answered(cluster):
     assert cluster.json("bench", "--impatient", "--rate", 100, "--seconds", 1)["answered"] == 100
-
-
-def test_a_run_survives_being_printed_and_a_slip_in_copying_it_is_noticed():
-    curve = {"step_s": 0.2, "per_second": [63_000, 0, 30_000], "p99_ms": [16, None, 2048], "events": [[5.1, "fault"]]}
-    run = {"unknown": 0, "per_second": 1_230_000, "p99_ms": 21.5, "hostile_acts": 7, "curve": curve}
-    printed = f"progress\n{lines.to_line('storm', 'keelhold', run)}\n{lines.to_line('peak', '4', {})}"
-    for text in (printed, json.dumps({"output": printed})):
-        assert list(lines.from_text(text)) == [("storm", "keelhold", run), ("peak", "4", {})]
-    with pytest.raises(ValueError):
-        list(lines.from_text(printed.replace("21.5", "12.5")))

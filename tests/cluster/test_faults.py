@@ -1,4 +1,4 @@
-"""The runs of tests/faults/faults.py, which docs/promise-list.md describes. FAULTS_SEED=word draws other faults."""
+"""The runs of tests/faults/faults.py, which docs/promises.md describes. FAULTS_SEED=word draws other faults."""
 
 import os
 import shlex
@@ -30,12 +30,17 @@ RUNS = {
     "hostile_doors": "--hostile doors --up=--kill-first",
     "strangers": f"--faults strangers,leased_strangers,headers,relay,payroll {NARROW}",
     "rollbacks": "--hostile persist --power-cuts --faults roll_back,roll_back,roll_back,blackout,one_witness,witnesses --long 0",
+    "twin_gateways": "--twins 2 --faults empty_gateway,empty_gateway,gateway,kill,pause,cut_seat,crash_seat --long 0",
+    "reused_logs": "--rate 3000 --period 960 --power-cuts --faults reused_logs --long 0",
+    "loss_and_culprits": f"--period 960 --faults culprit,culprit,loss {NARROW}",
     "lost_logs": "--faults swap,replace_warden,kill,crash",
     "damaged_wardens": "--faults damage_warden,kill,crash",
     "old_wardens": "--faults old_warden",
     "power_cuts": "--power-cuts --faults crash,crash_seat,gateway,spoil,replace_warden,cut_seat",
     "bad_disks": "--power-cuts --faults fill,stall,fail,crash,kill,gateway",
     "peak": PEAK,
+    "peak_damaged_keys": f"--twins 2 --faults damage_keys,damage_keys,kill,cut_seat {PEAK}",
+    "peak_surge": f"--twins 2 --surge 300000 --faults rebuild --seconds 120 {PEAK}",
     "peak_hostile": f"--hostile persist {PEAK}",
     "peak_seven": f"--replicas 7 {PEAK}",
     "peak_seven_hostile": f"--replicas 7 --hostile persist {PEAK}",

@@ -10,6 +10,7 @@ import ssl
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import ANY
 
 import jsonschema
 import pytest
@@ -25,7 +26,7 @@ def problem(reply):
 def test_transfers_batches_and_look_ups(cluster, new_gateway):
     gateway = new_gateway(cluster)
     first = gateway.pay("rent", 0, 1, 250, reference="May's rent")
-    assert first.body == {"id": "1", "status": "settled", **payment(0, 1, 250), "reference": "May's rent", "position": "0"}
+    assert first.body == {"id": "1", "status": "settled", **payment(0, 1, 250), "reference": "May's rent", "position": "0", "time": ANY}
     assert "Idempotent-Replayed" not in first.headers
     again = gateway.pay("rent", 0, 1, 250, reference="May's rent")
     assert (again.body, again.headers["Idempotent-Replayed"]) == (first.body, "true")
@@ -79,6 +80,9 @@ def test_every_mistake_is_told_what_to_change_and_moves_nothing(cluster, new_gat
     good = payment(0, 1, 5)
     wrong_fields = [("amount", value) for value in (5, 5.5, None, "", "0", "-5", "+5", "05", "5.00", "1e3", " 5", "1" * 20)]
     wrong_fields += [("debit", 0), ("credit", "one"), ("reference", "x" * 17), ("reference", "é"), ("reference", 7)]
+    wrong_fields += [("end_to_end_id", value) for value in ("", "x" * 36, "é", "a\tb", 7)]
+    wrong_fields += [("remittance", value) for value in ("", "é" * 141, 7)]
+    wrong_fields += [("credit_member", value) for value in ("1", -1, 2**32, 1.5, True)]
     for name, value in wrong_fields:
         reply = gateway.post("/v1/transfers", "k", {**good, name: value})
         assert (problem(reply), reply.body["pointer"]) == ("bad-field", f"#/{name}") and name in reply.body["detail"]
@@ -100,6 +104,16 @@ def test_every_mistake_is_told_what_to_change_and_moves_nothing(cluster, new_gat
         (batch([]), "bad-field", "1 to 1000"),
         (batch([good] * 1001), "bad-field", "1 to 1000"),
         (batch([good, {**good, "amount": 5}]), "bad-field", "#/transfers/1/amount"),
+        (batch([{**good, "remittance": "€"}] * 985), "bad-field", "62055 bytes"),
+        (gateway.post("/v1/batches", "k", {"transfers": [good], "atomic": "true"}), "bad-field", "#/atomic"),
+        (gateway.post("/v1/cancellations", "k", good), "bad-field", "empty object"),
+        (transfer(b'{"debit":"0","credit":"1","amount":"5"} {}'), "bad-json", "line 1"),
+        (transfer(b'{"debit":"0","credit":"1","amount":"5","\\u0061mount":"500"}'), "bad-json", "only once"),
+        (transfer(b'{"debit":"0","credit":"1","amount":"5","remittance":"\\ud800"}'), "bad-json", "column 60"),
+        (gateway.get("/v1/events?after=x"), "bad-parameter", "`next_after`"),
+        (gateway.get("/v1/events?wait=31"), "bad-parameter", "0 to 30"),
+        (gateway.get("/v1/events?limit=0"), "bad-parameter", "1 to 1000"),
+        (gateway.get("/v1/entries/1-2"), "bad-parameter", "digits"),
         (transfer(b""), "bad-json", "line 1"),
         (transfer(b'{"debit": "0",\n credit}'), "bad-json", "line 2"),
         (transfer(b'"\xff"'), "bad-json", "UTF-8"),
@@ -136,10 +150,11 @@ def test_the_openapi_file_has_every_route_and_examples_that_work(cluster, new_ga
     served = set(re.findall(r"[A-Z]+ /[\w/{}]+", gateway.send("GET", "/").body["detail"]))
     assert served == {f"{method.upper()} {re.sub(r'{[a-z]+}', '{}', path)}"
                       for path, item in OPENAPI["paths"].items() for method in item}
+    assert gateway.pay("to-return", 4, 0, 1).body["position"] == "0"
     for path, item in OPENAPI["paths"].items():
         if "post" in item:
             example = item["post"]["requestBody"]["content"]["application/json"]["example"]
-            assert gateway.post(path, path, example).code == 200
+            assert gateway.post(re.sub(r"{[a-z]+}", "0", path), path, example).code == 200
 
 
 def test_on_its_own_machine_with_tls_and_a_token(cluster, new_gateway):
@@ -161,13 +176,14 @@ def test_on_its_own_machine_with_tls_and_a_token(cluster, new_gateway):
                           (["--listen", "8470"], "127.0.0.1:"),
                           (["--token-file", own / "short"], "openssl rand"),
                           (tls[:2], "--tls-key"),
+                          (["--books", "1,x"], "commas"),
+                          (["--books", "1,2"], "member 1 has no open book 2"),
                           (["--tls-cert", own / "token", *tls[2:]], "certificate chain"),
                           ([*tls[:2], "--tls-key", own / "token"], "private key")]:
         refused = keelhold("gateway", "--dir", own, *identity, *flags, check=False)
         assert refused.returncode != 0 and advice in refused.stderr and len(refused.stderr.splitlines()) == 1
 
     gateway = new_gateway(cluster, *identity, *tls, *token, directory=own)
-    assert "is acting as gateway 1" in keelhold("gateway", "--dir", own, *identity, check=False).stderr
     with pytest.raises(ConnectionError):
         gateway.get("/v1/health")
     gateway.tls = ssl.create_default_context(cafile=own / "tls.pem")

@@ -1,6 +1,5 @@
 """Whatever happens to the HTTP gateway or the cluster, a key pays once, and no answer is taken back."""
 
-import csv
 import http.client
 import itertools
 import json
@@ -10,17 +9,11 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import PATIENCE_S, Row, Shape, paused, wait_until
-from harness.gateway import payment
-from harness.programs import KEELHOLD, run
+from harness import PATIENCE_S, Shape, paused, wait_until
+from harness.gateway import exported, payment
 
 CLIENTS = 12
 KILLS = 15
-
-
-def journal(cluster):
-    cluster.run("audit", "--export", cluster.home / "export")
-    return list(csv.reader((cluster.home / "export").read_text().splitlines()))
 
 
 class Shoppers:
@@ -31,7 +24,7 @@ class Shoppers:
         self.ending = threading.Event()
         self.paid = {}
         self.lock = threading.Lock()
-        # After a request was cut off: whether the gateway had saved its key.
+        # After a request was cut off: whether it had paid.
         self.was_saved = Counter()
 
     def shop(self, client):
@@ -85,9 +78,9 @@ def test_killed_again_and_again_under_load_it_pays_each_key_exactly_once(new_clu
     for client in clients:
         client.result()
 
-    assert shoppers.was_saved[True] > 0, "no kill came between a key's commit and its answer"
+    assert shoppers.was_saved[True] > 0, "no kill came between a key's payment and its answer"
     told = [[answer["position"], "0", answer["id"], "0", "1", str(amount), "ok"] for amount, answer in shoppers.paid.items()]
-    assert sorted(journal(cluster)) == sorted(told)
+    assert sorted(exported(cluster)) == sorted(told)
     assert gateway.balance(0) == 10**15 - sum(shoppers.paid)
 
 
@@ -104,85 +97,28 @@ def test_an_unknown_outcome_is_never_a_failure_not_even_after_a_crash(cluster, n
         assert gateway.get("/v1/accounts/0/balance").code == 503
         gateway.kill()
         gateway.start()
-        assert [reply.code for reply in ask_all()] == [202] * 3
+        assert [reply.code for reply in ask_all()] == [503, 503, 202]
         assert gateway.pay("never-retried", 0, 1, 500).code == 503
 
-    # Nobody asks, and yet they settle.
-    wait_until("all three settle", lambda: gateway.get("/v1/accounts/0/balance").body.get("balance") == "940")
     wait_until("the keys get their verdicts", lambda: all(reply.code == 200 for reply in ask_all()))
-    assert [row[5:] for row in journal(cluster)] == [["10", "ok"], ["20", "ok"], ["30", "ok"]]
+    assert sorted(row[5:] for row in exported(cluster)) == [["10", "ok"], ["20", "ok"], ["30", "ok"]]
 
 
-def test_other_programs_that_act_as_the_gateway_meanwhile_cannot_confuse_a_key(cluster, new_gateway):
-    gateway = new_gateway(cluster, "--timeout", 1)
-
-    def leave_unsent(key, amount):
-        wait_until("it has heard from the cluster", lambda: gateway.get("/v1/health").code == 200)
-        cluster.down()
-        assert gateway.pay(key, 0, 1, amount).code == 202
-        gateway.kill()
-        cluster.up()
-
-    def outcome(key, amount):
-        gateway.start()
-        return wait_until("the outcome is final", lambda: (reply := gateway.pay(key, 0, 1, amount)).code == 200 and reply.body)
-
-    leave_unsent("before-transfer", 10)
-    by_hand = cluster.json("transfer", 0, 1, 10, "--gateway", 0, "--timeout", PATIENCE_S)
-    settled = outcome("before-transfer", 10)
-    assert settled["status"] == "settled" and int(settled["id"]) != by_hand["id"]
-
-    leave_unsent("before-bench", 7)
-    cluster.ask([Row(0, 0, "transfer", 0, 1, 100)])
-    gateway.start()
-    wait_until("it is held back", lambda: gateway.pay("before-bench", 0, 1, 7).body.get("status") == "held")
-    assert sorted(int(row[5]) for row in journal(cluster)) == [10, 10, 100]
-
-
-def test_in_a_stall_it_takes_100000_payments_and_refuses_the_next_without_using_up_its_key(new_cluster, new_gateway):
+def test_in_a_stall_it_takes_262144_payments_and_refuses_the_next_without_using_up_its_key(new_cluster, new_gateway):
     cluster = new_cluster(shape=Shape(opening_balance=10**6), segment_bits=16)
-    gateway = new_gateway(cluster, "--timeout", 1)
-    files = [(f"file-{index}", {"transfers": [payment(0, 1, 1)] * (1000 if index else 999)}) for index in range(100)]
+    gateway = new_gateway(cluster, "--timeout", PATIENCE_S)
+    files = [(f"file-{index}", {"transfers": [payment(0, 1, 1)] * (1000 if index else 144)}) for index in range(263)]
+
+    def send(key, body):
+        return gateway.send("POST", "/v1/batches", json.dumps(body), {"Content-Type": "application/json", "Idempotency-Key": key}).code
 
     wait_until("it has heard from the cluster", lambda: gateway.get("/v1/health").code == 200)
-    with paused(cluster.seat_processes(0, 1)):
-        def send(key, body):
-            return gateway.send("POST", "/v1/batches", json.dumps(body),
-                                {"Content-Type": "application/json", "Idempotency-Key": key}).code
-
-        with ThreadPoolExecutor(25) as pool:
-            assert list(pool.map(lambda file: send(*file), files)) == [202] * len(files)
-        assert gateway.pay("the-last", 0, 1, 1).code == 202
+    with ThreadPoolExecutor(len(files)) as pool, paused(cluster.seat_processes(0, 1)):
+        calls = [pool.submit(send, *file) for file in files]
+        wait_until("all wait", lambda: "keelhold_gateway_unsettled 262144\n" in gateway.get("/metrics").body)
         refused = gateway.pay("one-too-many", 0, 1, 7)
-        assert refused.code == 503 and "100000 transfers are waiting" in refused.body["detail"]
-        assert gateway.pay("the-last", 0, 1, 1).code == 202
+        assert refused.code == 503 and "Too many transfers are waiting" in refused.body["detail"]
 
-    wait_until("all settle", lambda: gateway.get("/v1/accounts/0/balance").body.get("balance") == "900000")
-    paid = wait_until("the refused key pays", lambda: (reply := gateway.pay("one-too-many", 0, 1, 7)).code == 200 and reply)
-    assert paid.body["status"] == "settled" and paid.body["id"] == "100001"
-
-
-def test_transfer_does_not_repeat_what_a_killed_run_left_in_the_outbox(cluster):
-    """W92. One thread syncs the log of the outbox for its header, for the session, and then for the payment."""
-    def spent():
-        return cluster.shape.opening_balance - cluster.json("balance", 0, "--timeout", PATIENCE_S)["balance"]
-
-    def kill_at(file, sync, *arguments):
-        killed = run("strace", ["-f", "-o", "/dev/null", "-P", cluster.dir / "gateways" / file, "-e", f"inject=fdatasync:signal=KILL:when={sync}",
-                                KEELHOLD, "transfer", "--dir", cluster.dir, *arguments, *flags], False)
-        assert killed.returncode != 0
-        return killed.stdout
-
-    flags = ["--gateway", 0, "--timeout", PATIENCE_S]
-    cluster.run("transfer", 0, 1, 5, *flags)
-    assert not kill_at("outbox-0.sqlite-wal", 3, 0, 1, 70) and spent() == 5
-    with paused(cluster.seat_processes(0, 1)):
-        said = cluster.json("transfer", 0, 1, 70, "--gateway", 0, "--timeout", 0.5, check=False)
-    assert said["earlier"]["outcome"] == "unknown"
-    said = cluster.run("transfer", 0, 1, 70, *flags, check=False)
-    assert spent() == 75
-    assert said.returncode != 0 and "nothing new was sent" in said.stderr and "id 2, which is ok" in said.stderr
-    cluster.run("transfer", 0, 1, 70, *flags)
-    assert spent() == 145
-    # The file itself is synced once as it opens, and again as it closes. By then the payment is forgotten.
-    assert json.loads(kill_at("outbox-0.sqlite", 2, 0, 1, 1, "--json") or "{}").get("outcome") == "ok"
+    assert [call.result() for call in calls] == [200] * len(files)
+    paid = gateway.insist("/v1/transfers", "one-too-many", payment(0, 1, 7))
+    assert paid.body["status"] == "settled" and paid.body["id"] == "262145"

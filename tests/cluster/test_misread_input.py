@@ -49,14 +49,19 @@ def test_a_slip_makes_no_member_and_shares_no_key(cluster):
     open_400 = ["open-accounts", "--institution", 400, "--count", 1]
     for order in (open_400, admit(first, 400, key), [*open_400, "--propose", cluster.home / "slip"]):
         assert "there is no institution 400" in refusal(*order)
-    assert "a member already" in refusal("open-accounts", "--institution", 3, "--count", 1, "--new-member")
+    assert "a member already" in refusal("add-member", "--institution", 3)
 
     # Proposed offline, so only `submit` can tell.
-    motion = cluster.home / "motion"
-    assert not refusal(*open_400, "--serial", 1, "--propose", motion)
-    admin("sign", motion, *(word for index in (0, 1) for word in ("--key", cluster.dir / "keys" / f"operator-{index}")))
-    assert "there is no institution 400" in refusal("submit", motion)
-    assert not refusal("submit", motion, "--new-member") and not refusal("submit", motion, "--new-member")
+    def signed(serial):
+        motion = cluster.home / f"motion-{serial}"
+        assert not refusal(*open_400, "--serial", serial, "--propose", motion)
+        admin("sign", motion, *(word for index in (0, 1) for word in ("--key", cluster.dir / "keys" / f"operator-{index}")))
+        return motion
+
+    assert "there is no institution 400" in refusal("submit", signed(1))
+    assert not refusal("add-member", "--institution", 400)
+    motion = signed(2)
+    assert not refusal("submit", motion) and not refusal("submit", motion)
     assert not refusal(*open_400) and not refusal(*admit(first, 400, key))
 
     (cluster.home / "first").write_bytes((cluster.dir / "keys" / "gateways").read_bytes()[:32])
@@ -67,7 +72,7 @@ def test_a_slip_makes_no_member_and_shares_no_key(cluster):
     assert not refusal(*admit(first + 1, 400, key)), "one member may use its key twice"
     assert not refusal(*admit(first, 400, other)) and not refusal("revoke-gateway", "--gateway", first + 1)
     assert "of institution 400" in refusal(*admit(1, 1, key)), "its holder still knows it"
-    assert cluster.json("audit")["operator_orders"] == 6
+    assert cluster.json("audit").items() >= {"operator_orders": 6, "stop_orders": 1}.items()
 
 
 def test_an_audit_takes_no_date_for_a_position_and_says_what_it_did_not_compare(cluster):

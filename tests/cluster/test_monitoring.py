@@ -22,13 +22,20 @@ def metrics_in(text):
 
 def alarms_in_source():
     sources = "".join(file.read_text() for file in (ROOT / "src").rglob("*.cpp"))
-    return set(re.findall(r'(?:\balarm|alarms\.push_back|raise_for_\w+)\(\s*\{?"(\w+)"', sources))
+    return set(re.findall(r'(?:(?:\balarm|alarms\.push_back|raise_for_\w+)\(\s*\{?|\bAlarm\{)"(\w+)"', sources))
 
 
 def test_promtool_accepts_the_rules_and_each_fires_in_a_test():
     run(PROMTOOL, ["check", "config", PROMETHEUS / "prometheus.yml"], check=True)
     run(PROMTOOL, ["test", "rules", PROMETHEUS / "alerts_test.yml"], check=True)
     assert set(re.findall(r'alertname="(\w+)"', (PROMETHEUS / "alerts_test.yml").read_text())) == ALERTS
+
+
+def test_each_alert_for_members_fires_in_a_test_and_names_a_real_metric():
+    rules, tests = PROMETHEUS / "gateway_alerts.yml", PROMETHEUS / "gateway_alerts_test.yml"
+    run(PROMTOOL, ["test", "rules", tests], check=True)
+    assert set(re.findall(r'alertname="(\w+)"', tests.read_text())) == set(re.findall(r"alert: (\w+)", rules.read_text()))
+    assert metrics_in(rules.read_text()) <= metrics_in((ROOT / "src" / "gateway" / "monitoring.cpp").read_text())
 
 
 def test_the_runbook_has_an_entry_for_every_alarm_and_alert():
@@ -38,8 +45,9 @@ def test_the_runbook_has_an_entry_for_every_alarm_and_alert():
 
 def test_the_rules_name_only_real_alarms():
     matches = [names for rule in RULES for names in re.findall(r'name[=!]~"([^"]+)"', rule["expr"])]
-    urgent, not_urgent = matches
+    urgent, not_urgent, not_degraded, degraded = matches
     assert urgent == not_urgent and set(urgent.split("|")) <= alarms_in_source()
+    assert degraded == not_degraded and set(degraded.split("|")) <= alarms_in_source()
 
 
 def test_every_process_is_in_the_metrics_and_in_the_log(new_cluster):

@@ -166,6 +166,21 @@ def test_with_every_disk_old_the_cluster_says_so_and_one_true_disk_is_enough(sit
     site.expect_the_transfer_to_stand()
 
 
+def test_recover_does_not_call_old_disks_complete(site):
+    """W290. Every replica's disk comes back from before a transfer, and `recover` runs before any of them has."""
+    cluster = site.cluster
+    disks = [Path(seat["data_dir"]) for seat in cluster.seats()]
+    with paused(replicas := [cluster.replica(seat) for seat in range(4)]):
+        stop_for_a_copy(replicas)
+        restore = site.back_up(disks)
+    site.pay_everything()
+    site.power_off(site.machines(0, 1, 2, 3))
+    assert "Complete" in "".join(cluster.json("recover", "--examine")["text"])
+    restore()
+    text = "".join(cluster.json("recover", "--examine")["text"])
+    assert "NOT known" in text and "Complete" not in text
+
+
 @pytest.mark.parametrize("replicas", [4, pytest.param(7, marks=pytest.mark.soak)])
 def test_after_real_power_cuts_under_load_the_cluster_resumes_with_f_seats_dead(drive, new_cluster, request, replicas):
     """The file system drops all that was not synced. The first time, one replica's disk also comes back old."""

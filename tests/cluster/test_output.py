@@ -36,7 +36,7 @@ def test_a_command_without_a_cluster_fails_on_a_full_disk(words, tmp_path):
 
 def test_a_report_that_was_lost_is_a_failure(cluster):
     cluster.run("transfer", 0, 1, 5)
-    for words in ("receipt fetch --position 0", "audit", "statement 0", "balance 0", "status", "outbox list"):
+    for words in ("receipt fetch --position 0", "audit", "statement 0", "balance 0", "status"):
         for flags in ([], ["--json"]):
             said = to_full_disk(*words.split(), "--dir", cluster.dir, *flags)
             assert said.returncode == 1 and "cannot write to standard output" in said.stderr, words
@@ -75,14 +75,13 @@ def test_a_payment_whose_verdict_was_lost_is_not_repeated(cluster, new_gateway):
     gateway.stop()
     assert "id 4, which is ok" in repeat(100).stderr and spent() == 133
 
-    # Once the caller has heard, in any of the three ways, an equal payment is a new one.
+    # Once the caller has heard, in either way, an equal payment is a new one.
     assert repeat(100).returncode == 0
-    for ask in (pay(20, "--id", 8), ["outbox", "list", "--dir", cluster.dir]):
-        to_nobody(*pay(20))
-        run(KEELHOLD, ask, check=True)
-        said = repeat(20)
-        assert (said.returncode, said.stderr) == (0, "")
-    assert spent() == 313
+    to_nobody(*pay(20))
+    run(KEELHOLD, pay(20, "--id", 8), check=True)
+    said = repeat(20)
+    assert (said.returncode, said.stderr) == (0, "")
+    assert spent() == 273
 
 
 def test_json_has_64_bit_numbers_as_strings_and_counts_as_numbers(new_cluster):
@@ -95,10 +94,14 @@ def test_json_has_64_bit_numbers_as_strings_and_counts_as_numbers(new_cluster):
     here = ["--dir", cluster.dir]
     assert said("admin", "fund", *here, "--account", 0, "--amount", large) == {"serial": "1", "outcome": "ok", "position": "0"}
     contents = {"gateway": 0, "id": "1", "debit": "0", "credit": "1", "amount": large, "position": "1"}
-    assert said("transfer", *here, "--gateway", 0, 0, 1, large) == {**contents, "outcome": "ok"}
-    assert said("balance", *here, 1) == {"account": "1", "outcome": "ok", "position": "2", "balance": large}
-    assert said("statement", *here, 1)["transfers"][0].items() >= contents.items()
-    (cluster.home / "receipt").write_text(said("receipt", "fetch", *here, "--position", 1)["receipt"])
+    paid = said("transfer", *here, "--gateway", 0, 0, 1, large)
+    assert paid == {**contents, "outcome": "ok", "status": "settled", "reference": "", "time": paid["time"]}
+    assert said("balance", *here, 1) == {"account": "1", "outcome": "ok", "position": "2", "balance": large,
+                                         "reserved": "0", "available": large, "state": "active"}
+    [debit], [credit] = (said("statement", *here, account)["transfers"] for account in (0, 1))
+    assert debit.items() >= contents.items()
+    assert credit == {name: value for name, value in debit.items() if name not in ("gateway", "id")}
+    (cluster.home / "receipt").write_text(said("receipt", "fetch", *here, "--gateway", 0, "--id", 1)["receipt"])
     proved = said("receipt", "verify", "--genesis", cluster.dir / "genesis", cluster.home / "receipt")
     assert proved.items() >= {**contents, "journal_size": 2}.items()
     audited = said("audit", *here)

@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -67,19 +68,20 @@ def test_no_other_user_can_read_a_payment_or_change_a_cluster(new_cluster, new_g
         gateway.pay("wages", 0, 1, 5)
         cluster.run("audit", "--export", cluster.home / "export")
     assert [path for path in cluster.dir.rglob("*") if not path.is_symlink() and mode(path) & 0o022] == []
-    outbox = cluster.dir / "gateways"
-    assert mode(outbox) == mode(cluster.dir / "logs") == 0o700
-    private = [*outbox.iterdir(), *(cluster.dir / "keys").iterdir(), cluster.dir / "logs" / "seat0.log", cluster.home / "export"]
-    assert outbox / "outbox-0.sqlite-wal" in private and {mode(path) for path in private} == {0o600}
+    state = cluster.dir / "gateways"
+    assert mode(state) == mode(cluster.dir / "logs") == 0o700
+    private = [*filter(Path.is_file, state.rglob("*")), *(cluster.dir / "keys").iterdir(), cluster.dir / "logs" / "seat0.log",
+               cluster.home / "export"]
+    assert {mode(path) for path in private} == {0o600}
 
     # As an earlier release left them.
     gateway.kill()
-    left_open = [*outbox.glob("outbox-*"), cluster.home / "export"]
-    for path in [outbox, *left_open]:
+    left_open = [cluster.home / "export"]
+    for path in [state, *left_open]:
         path.chmod(0o755)
     gateway.start()
     cluster.run("audit", "--export", cluster.home / "export")
-    assert mode(outbox) == 0o700 and {mode(path) for path in left_open} == {0o600}
+    assert mode(state) == 0o700 and {mode(path) for path in left_open} == {0o600}
     assert gateway.pay("wages", 0, 1, 5).headers["Idempotent-Replayed"] == "true"
 
     shutil.copy(cluster.home / "export", cluster.home / "copy")

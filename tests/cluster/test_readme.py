@@ -1,16 +1,13 @@
 """The commands that the README and the guides show are run as they stand, but for their directory and port."""
 
-import os
 import re
-import signal
-import socket
-import subprocess
-from contextlib import suppress
 
 import pytest
 
-from harness import KEELHOLD, PATIENCE_S, Cluster
+from harness.guides import run_script
 from harness.programs import ROOT
+
+OLD = "tests/fixtures/format-1/guides/"
 
 
 def commands_in(page):
@@ -21,46 +18,30 @@ def commands_in(page):
 
 @pytest.fixture
 def run_page(scratch):
-    cluster = Cluster(scratch)
-    with socket.socket() as reserved:
-        # Bound and not listening: the gateway may take the port, and nobody who asks for any free one will.
-        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reserved.bind(("127.0.0.1", 0))
-
-        def run(page):
-            script = commands_in(page).replace("/tmp/bank", str(cluster.dir)).replace(":8470", f":{reserved.getsockname()[1]}")
-            environment = {**os.environ, "PATH": f"{KEELHOLD.parent}:{os.environ['PATH']}", "no_proxy": "*"}
-            with (scratch / "output").open("w") as output:
-                shell = subprocess.Popen(["bash", "-euxo", "pipefail", "-c", script], cwd=scratch, env=environment,
-                                         stdout=output, stderr=output, start_new_session=True)
-            try:
-                shell.wait(2 * PATIENCE_S)
-            finally:
-                with suppress(ProcessLookupError):
-                    os.killpg(shell.pid, signal.SIGKILL)
-            said = (scratch / "output").read_text()
-            assert shell.returncode == 0, said
-            assert "urn:keelhold:problem" not in said.replace("urn:keelhold:problem:unavailable", "")
-            return said
-
-        yield run
-    cluster.destroy()
+    return lambda page: run_script(commands_in(page), scratch)
 
 
-def test_the_readme(run_page):
-    said = run_page("README.md")
-    promised = re.search(r'`(\{"id".*\})`', (ROOT / "README.md").read_text())[1]
-    assert promised in said
+@pytest.mark.parametrize("page", ["README.md", OLD + "readme.txt"])
+def test_the_readme(run_page, page):
+    said = run_page(page)
+    promised = re.search(r'`(\{"id".*\})`', (ROOT / page).read_text())[1]
+    assert promised in re.sub(r',"time":"[^"]*"', "", said)
     assert "Settled: 2500 from account 0 to account 1" in said and "The audit is clean" in said
 
 
-def test_the_auditors_guide(run_page):
-    said = run_page("docs/auditor/README.md")
+@pytest.mark.parametrize("page", ["docs/auditor/README.md", OLD + "auditor.txt"])
+def test_the_auditors_guide(run_page, page):
+    said = run_page(page)
     assert said.count("Settled: 2500") == 3
-    table = re.search(r"```\n(Net positions.*?)```", (ROOT / "docs/auditor/README.md").read_text(), re.DOTALL)[1]
+    table = re.search(r"```\n(Net positions.*?)```", (ROOT / page).read_text(), re.DOTALL)[1]
     assert table in said
 
 
 def test_the_developers_guide(run_page):
     said = run_page("docs/developer/README.md")
+    assert said.count('"status":"settled"') == 2 and '"next_cursor"' in said
+
+
+def test_the_old_developers_guide(run_page):
+    said = run_page(OLD + "developer.txt")
     assert said.count('"status":"settled"') == 2 and '"next_cursor"' in said

@@ -30,8 +30,14 @@ def test_a_receipt_says_what_it_proves_with_the_cluster_down(cluster):
     by_position = fetch(cluster, "by-position", "--position", declined["position"])
     for wanted in (["--gateway", paid["gateway"], "--id", declined["id"] + 1], ["--position", 10**9], []):
         assert keelhold("receipt", "fetch", "--dir", cluster.dir, *wanted, check=False).returncode == 1
+    by_payee = fetch(cluster, "by-payee", "--gateway", 1, "--position", paid["position"])
+    for gateway, entry in (2, paid), (1, declined):
+        refused = keelhold("receipt", "fetch", "--dir", cluster.dir, "--gateway", gateway, "--position", entry["position"], check=False)
+        assert "no such entry" in refused.stderr
     cluster.down()
-    del declined["error"]
+    # A receipt by position may be handed on, so it does not show how many payments the payer has made.
+    del declined["error"], declined["gateway"], declined["id"]
+    assert verify(cluster, by_payee).keys() & paid.keys() == paid.keys() - {"gateway", "id"}
 
     assert verify(cluster, by_id).items() >= {**paid, "reference": "rent", "proved": True}.items()
     assert verify(cluster, by_position).items() >= {**declined, "proved": True}.items()

@@ -4,10 +4,11 @@ import hashlib
 import json
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Cluster, keelhold
-from harness.load import reference_of
+from harness.gateway import dated_key
 from harness.machines import Machines, People, admin, join, wait_until_whole
 from harness.stores import lose_disks
 from harness.trace import Row
@@ -19,12 +20,29 @@ def wait_for_history(cluster):
 
 
 def lose_everything_under_load(cluster, kill):
-    """Returns every transfer that was sent. The gateways stay with the old genesis file, so many stay unknown."""
+    """Returns the load's transfers, and what some others were told by their keys. The gateways stay with the old
+    genesis file, so many stay unknown."""
     load = cluster.start_load(rate=400)
     wait_for_history(cluster)
-    kill()
+    keyed = [pay_by(cluster, dated_key()) for _ in range(6)]
+
+    def pay_until_lost(_):
+        while (paid := pay_by(cluster, dated_key(), "--timeout", 3))[1]["outcome"] != "unknown":
+            keyed.append(paid)
+        keyed.append(paid)
+
+    with ThreadPoolExecutor(4) as pool:
+        paying = pool.map(pay_until_lost, range(4))
+        wait_until("those pay too", lambda: len(keyed) > 10, interval_s=0.01)
+        kill()
+        list(paying)
     load.finish(all_answered=False)
-    return [row for row in load.rows() if row.op == "transfer"]
+    return [row for row in load.rows() if row.op == "transfer"], keyed
+
+
+def pay_by(cluster, key, *flags):
+    gateway = cluster.shape.spare_gateway(0)
+    return key, cluster.transfer(0, 1, 1, "--gateway", gateway, "--id", key, "--reference", key.replace("-", ""), *flags)
 
 
 def locks_to_accept(said, *honest):
@@ -33,23 +51,19 @@ def locks_to_accept(said, *honest):
     return [word for seat in honest for word in ("--accept-locks", seat)] if "error" in said else []
 
 
-def contents(row):
-    return [row.a, row.b, row.amount, "--gateway", row.gateway, "--id", row.id, "--reference", reference_of(row)]
-
-
 def check_retries(cluster, sent):
-    saved = [row for row in sent if row.outcome != "unknown"]
+    """cluster.verify() then finds any key that has paid twice."""
+    rows, keyed = sent
+    saved = [row for row in rows if row.outcome != "unknown"]
     for row in saved[:2] + sorted(saved, key=lambda row: row.position)[-4:]:
-        said = cluster.transfer(*contents(row))
-        assert (said["outcome"], said["position"]) == (row.outcome, row.position)
-    # Each of these was in flight or never sent. It may be void by now, for which a record has no word.
-    for row in [row for row in sent if row.outcome == "unknown"][:4]:
-        said = cluster.json("transfer", *contents(row), check=False)
-        assert said == cluster.json("transfer", *contents(row), check=False) and said["outcome"] != "unknown"
-        cluster.run("audit", "--export", cluster.home / "so-far")
-        entries = [line.split(",") for line in (cluster.home / "so-far").read_text().splitlines()]
-        verdicts = [entry[-1] for entry in entries if entry[1:3] == [str(row.gateway), str(row.id)]]
-        assert verdicts == ([] if said["outcome"] == "void" else [said["outcome"]])
+        receipt = cluster.home / "receipt"
+        receipt.write_text(keelhold("receipt", "fetch", "--dir", cluster.dir, "--gateway", row.gateway, "--id", row.id).stdout)
+        said = json.loads(keelhold("receipt", "verify", receipt, "--genesis", cluster.dir / "genesis", "--json").stdout)
+        assert (said["outcome"], int(said["position"]), int(said["amount"])) == (row.outcome, row.position, row.amount)
+    for key, told in keyed[:2] + keyed[-12:]:
+        _, said = pay_by(cluster, key)
+        assert "position" in said and said == pay_by(cluster, key)[1]
+        assert told["outcome"] == "unknown" or said == told
     cluster.ask([Row(0, cluster.shape.spare_gateway(account), "statement", account, 1000) for account in range(8)])
 
 
@@ -119,9 +133,9 @@ def test_honest_survivors_have_a_way_on_when_one_is_far_behind(cluster):
     lose_disks(cluster, 0, 1)
     refusal = cluster.run("recover", "--accept-locks", 3, "--accept-locks", 2, check=False).stderr
     assert "--trust-seat 2" in refusal.partition("--leave-out-unconfirmed")[0], refusal
-    assert cluster.json("recover", "--examine", "--trust-seat", 2)["entries"] > saved["position"]
+    assert cluster.json("recover", "--examine", "--trust-seat", 2)["entries"] - cluster.shape.gateways > saved["position"]
     advice = cluster.run("recover", "--examine", "--leave-out-unconfirmed").stdout
-    assert "No gateway sends them again by itself" in advice and "discard an old key" in advice, "W96"
+    assert "No gateway sends them again by itself" in advice and "cancel the rest" in advice, "W96"
     shorter = cluster.json("recover", "--leave-out-unconfirmed")
     assert shorter["left_out_transfers"] > 0 and shorter["intact_logs"] == [3] and "NOT known" in "".join(shorter["text"])
 
@@ -134,10 +148,11 @@ def test_the_operators_sign_for_the_locks_that_they_accept(cluster):
     lose_disks(cluster, 0, 1)
     assert "--accept-locks" in cluster.run("recover", check=False).stderr
     assert "not among the survivors" in cluster.run("recover", "--accept-locks", 1, check=False).stderr
+    # Each journal ends with the void ids of every book.
     shorter = cluster.json("recover", "--examine", "--leave-out-unconfirmed")
-    assert shorter["entries"] <= saved[1]["position"] and shorter["left_out_transfers"] > 0 and shorter["intact_logs"] == [3]
+    assert shorter["entries"] - cluster.shape.gateways <= saved[1]["position"] and shorter["left_out_transfers"] > 0 and shorter["intact_logs"] == [3]
     recovered = cluster.json("recover", "--accept-locks", 2)
-    assert recovered["entries"] > saved[1]["position"] and recovered["trusted_seat"] is None
+    assert recovered["entries"] - cluster.shape.gateways > saved[1]["position"] and recovered["trusted_seat"] is None
     assert "seats [2] are ACCEPTED" in "".join(admin("show", cluster.dir / "genesis")["text"])
 
 
@@ -197,9 +212,9 @@ def test_many_machines_are_recovered_by_operators_who_sign_apart(scratch, reques
             if part.name != "keys":
                 shutil.move(part, origin.with_suffix(f".old-{part.name}"))
         join(origin, cluster.dir)
-        # Gateways keep their outboxes, and so know the ids that they gave out and that reached no seat.
-        if (outboxes := origin.with_suffix(".old-gateways")).exists():
-            shutil.move(outboxes, cluster.dir / "gateways")
+        # Gateways keep their files.
+        if (kept := origin.with_suffix(".old-gateways")).exists():
+            shutil.move(kept, cluster.dir / "gateways")
         machines.start(origin)
         wait_until_whole(cluster)
 

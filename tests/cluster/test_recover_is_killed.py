@@ -1,5 +1,6 @@
 """`recover` is killed as it enters a system call that writes, and is run again. It must say and leave the same as if it had not been."""
 
+import ctypes
 import itertools
 import json
 import re
@@ -16,6 +17,19 @@ from harness.stores import lose_disks
 
 # Not the syncs: a kill there leaves what a kill at the next of these does.
 WRITES = ["mkdir", "pwrite64", "sendfile", "chmod", "fchmod", "fchmodat", "renameat", "renameat2", "rename", "unlink", "unlinkat", "rmdir", "write"]
+
+
+def plain_size(path):
+    """A checkpoint names the new cluster, whose keys are drawn anew, so it compresses differently in each run."""
+    if not path.name.startswith("checkpoint-"):
+        return path.stat().st_size
+    zstd, rest, pieces = ctypes.CDLL("libzstd.so.1"), path.read_bytes(), []
+    room = ctypes.create_string_buffer(1 << 21)
+    while (stored := zstd.ZSTD_findFrameCompressedSize(rest, ctypes.c_size_t(len(rest)))) > 0:
+        pieces.append(zstd.ZSTD_decompress(room, ctypes.c_size_t(len(room)), rest, ctypes.c_size_t(stored)))
+        rest = rest[stored:]
+    assert pieces and min(pieces) > 0
+    return pieces, len(rest)
 
 
 class Disaster:
@@ -42,7 +56,7 @@ class Disaster:
         return subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=240)
 
     def files(self):
-        return {str(path.relative_to(self.result)): (path.stat().st_mode, path.is_file() and path.stat().st_size) for path in self.result.rglob("*")}
+        return {str(path.relative_to(self.result)): (path.stat().st_mode, path.is_file() and plain_size(path)) for path in self.result.rglob("*")}
 
     def kill_at(self, calls, choose, in_any_thread=False):
         """strace counts for each thread. Only the first thread makes the same calls in every run."""

@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 from harness import Cluster, keelhold, paused, stores
+from harness.findings import kept_entries
 from harness.machines import admin
 from harness.waiting import wait_until
 
@@ -27,7 +28,7 @@ def test_a_named_disk_does_not_silently_replace_the_directorys_own(new_cluster, 
     (cluster.dir / "hosts" / "segment").mkdir()
     around = cluster.json("recover", "--examine", "--store", f"2={cluster.dir}/hosts", "--trust-seat", 2, check=False)
     assert "only the disks that you name" in around.get("error", ""), around
-    assert cluster.json("recover", "--examine", *old, *own)["entries"] > saved["position"]
+    assert kept_entries(cluster.json("recover", "--examine", *old, *own)) > saved["position"]
 
     # A backup's older disks do not stand in the way of their seats' survivors, and the other seats can be left out.
     named = [word for seat in range(3) for word in ("--survivor", f"{seat}={cluster.dir}/hosts/seat{seat}-replica0/disks")]
@@ -54,7 +55,7 @@ def test_a_named_store_does_not_silently_replace_one_that_holds_more(new_cluster
     examine = ["recover", "--examine", "--store", f"0={scratch}/empty", "--trust-seat", 0]
     refusal = cluster.json(*examine, check=False).get("error", "")
     assert "add --store 0=" in refusal, refusal
-    assert cluster.json(*examine, *refusal.rpartition(", add ")[2].split())["entries"] > 0
+    assert kept_entries(cluster.json(*examine, *refusal.rpartition(", add ")[2].split())) > 0
 
 
 def test_a_recovery_into_another_directory_on_one_machine_serves(new_cluster, scratch, request):
@@ -107,7 +108,7 @@ def test_a_damaged_copy_does_not_hide_the_intact_disk(new_cluster, scratch):
     copy = scratch / "copy"
     examine = ["recover", "--examine", "--survivor", f"0={copy}", "--trust-seat", 0]
     shutil.copytree(disk, copy)
-    assert cluster.json(*examine)["entries"] == entries, "an exact copy needs nothing more"
+    assert kept_entries(cluster.json(*examine)) == entries, "an exact copy needs nothing more"
     for harm in HARMS:
         shutil.rmtree(copy)
         harm(shutil.copytree(disk, copy))
@@ -115,7 +116,7 @@ def test_a_damaged_copy_does_not_hide_the_intact_disk(new_cluster, scratch):
         if "error" in said:
             assert f"add --survivor 0={disk.parent}" in said["error"]
             said = cluster.json(*examine, "--survivor", f"0={disk.parent}")
-        assert said["entries"] == entries
+        assert kept_entries(said) == entries
 
 
 def test_a_damaged_segment_does_not_hide_the_intact_one(new_cluster, scratch):
@@ -129,10 +130,10 @@ def test_a_damaged_segment_does_not_hide_the_intact_one(new_cluster, scratch):
     for other in [*cluster.dir.glob("hosts/*-replica*"), *cluster.dir.glob("hosts/seat[123]-vault*"), *cluster.dir.glob("stores/seat[123]")]:
         shutil.rmtree(other)
     examine = ["recover", "--examine", "--store", f"0={shutil.copytree(store, scratch / 'copy')}", "--trust-seat", 0]
-    entries = cluster.json(*examine)["entries"]
+    entries = kept_entries(cluster.json(*examine))
     stores.flip_a_bit(stores.copies_of(scratch / "copy", 0)[0], segment_bits=8, chunk=5)
     assert f"add --store 0={store}" in cluster.json(*examine, check=False)["error"]
-    assert cluster.json(*examine, "--store", f"0={store}")["entries"] == entries > 0
+    assert kept_entries(cluster.json(*examine, "--store", f"0={store}")) == entries > 0
 
 
 # Where the seat's disk has got to, from the hosts' directory.
@@ -166,12 +167,12 @@ def test_no_disk_is_passed_over_for_where_it_lies(new_cluster, scratch):
     (hosts / "seat0-replica0/disks/1").symlink_to(cluster.home / "elsewhere")
 
     examine = ["recover", "--examine", "--survivor", f"0={hosts}/added/disks/0", "--trust-seat", 0]
-    assert cluster.json(*examine)["entries"] == saved["position"]
+    assert kept_entries(cluster.json(*examine)) == saved["position"]
     passed_over = []
     for name, place in HIDING_PLACES.items():
         hidden = shutil.copytree(newest, (hosts / place).resolve())
         if f"{hidden} is a disk" not in cluster.json(*examine, check=False).get("error", ""):
             passed_over.append(name)
-        assert cluster.json(*examine, "--survivor", f"0={hidden}")["entries"] == saved["position"] + 1
+        assert kept_entries(cluster.json(*examine, "--survivor", f"0={hidden}")) == saved["position"] + 1
         shutil.rmtree(hidden)
     assert not passed_over

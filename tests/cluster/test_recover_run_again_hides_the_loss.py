@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 from harness import wait_until
+from harness.findings import kept_entries
 from harness.machines import admin
 from harness.programs import KEELHOLD, keelhold
 from harness.stores import lose_disks, store_of
@@ -23,7 +24,7 @@ def test_a_recovery_that_is_run_again_still_says_what_was_given_up(new_cluster):
     cluster.kill_everything()
     lose_disks(cluster, 0, 1, 2)
     found = cluster.json("recover", "--examine", "--trust-seat", 3)
-    assert found["entries"] <= saved["position"] and "NOT known" in "".join(found["text"])
+    assert kept_entries(found) <= saved["position"] and "NOT known" in "".join(found["text"])
 
     # The operator's terminal is gone, so the first run is cut short when it writes its report.
     reader, writer = os.pipe()
@@ -69,7 +70,7 @@ def test_a_directory_from_before_the_first_start_does_not_hide_what_was_saved_si
             shutil.rmtree(early / disks.relative_to(cluster.dir), ignore_errors=True)
             shutil.copytree(disks, early / disks.relative_to(cluster.dir))
     for said in recover("--examine", *survivors), recover(*survivors):
-        assert said["entries"] > saved["position"], said["text"]
+        assert kept_entries(said) > saved["position"], said["text"]
 
 
 def test_a_recovery_that_never_served_is_not_recovered_into_another_directory(new_cluster, scratch):
@@ -101,7 +102,7 @@ def test_a_directory_from_before_the_first_start_does_not_hide_what_only_a_store
     if place == "into":
         flags += ["--into", scratch / "new", "--plan", early / "cluster.toml"]
     said = json.loads(keelhold("recover", "--dir", early, "--json", "--trust-seat", 0, *flags, check=False).stdout)
-    assert said.get("entries", 0) > first["entries"] and "NOT known" in "".join(said["text"]), said
+    assert kept_entries(said) > kept_entries(first) and "NOT known" in "".join(said["text"]), said
 
 
 def test_a_store_that_lacks_the_unsealed_end_does_not_bear_out_an_earlier_recovery(new_cluster, scratch):
@@ -153,11 +154,11 @@ def test_only_the_first_runs_survivors_get_its_findings_again(new_cluster, scrat
         said = examine("--trust-seat", 0, *others)
         assert "error" in said or "NOT known" in "".join(said["text"]), (others, said)
     assert "another cluster's logs" in examine("--trust-seat", 0, *mounted[:2])["error"]
-    assert examine(*mount())["entries"] > saved["position"]
+    assert kept_entries(examine(*mount())) > saved["position"]
     for seat in range(4):
         shutil.copytree(scratch / "mnt" / str(seat), early / "hosts" / f"rescued-{seat}")
     rescued = [word for seat in range(4) for word in ("--survivor", f"{seat}={early}/hosts/rescued-{seat}")]
-    assert examine(*rescued)["entries"] > saved["position"]
+    assert kept_entries(examine(*rescued)) > saved["position"]
     assert "its name does not say whose" in examine("--trust-seat", 0)["error"]
     for seat in range(4):
         shutil.rmtree(early / "hosts" / f"rescued-{seat}")
@@ -199,7 +200,7 @@ def test_an_early_backups_unused_disks_prove_nothing_whatever_is_put_beside_them
         rescued = early / "hosts" / f"seat{seat}-rescued-replica" / "disks"
         shutil.copytree(cluster.dir / "hosts" / f"seat{seat}-replica0" / "disks", rescued)
         named += ["--survivor", f"{seat}={rescued}"]
-    assert examine(*named)["entries"] > saved["position"]
+    assert kept_entries(examine(*named)) > saved["position"]
     assert "its name does not say whose" in examine()["error"], "W87"
     for rescued in early.glob("hosts/*-rescued-*"):
         shutil.rmtree(rescued)
@@ -217,7 +218,7 @@ def test_the_first_wardens_home_may_be_lost_too(new_cluster):
     lose_disks(cluster, 0)
     for lost in *cluster.dir.glob("hosts/seat0-*"), cluster.dir / "wardens" / "seat0":
         shutil.rmtree(lost)
-    assert cluster.json("recover")["entries"] == 1
+    assert kept_entries(cluster.json("recover")) == 1
     cluster.up()
     cluster.wait_until_whole()
 
@@ -232,7 +233,7 @@ def test_first_disks_that_were_made_again_prove_nothing(new_cluster):
             shutil.rmtree(made) if made.is_dir() else made.unlink()
         cluster.run("provision", "--host", home.name)
     said = cluster.json("recover", "--examine")
-    assert (said["surviving_logs"], said["intact_logs"], said["entries"]) == ([0, 1, 2, 3], [], 0), said
+    assert (said["surviving_logs"], said["intact_logs"], kept_entries(said)) == ([0, 1, 2, 3], [], 0), said
     text = "".join(said["text"])
     for seat in range(4):
         assert f"NOT intact: the log of the replica that last held seat {seat} is missing" in text, said

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from harness.findings import kept_entries
 from harness.machines import admin
 from harness.processes import paused
 from harness.stores import lose_disks
@@ -35,7 +36,7 @@ def test_the_founding_motion_claims_no_more_than_the_lost_clusters_f_allows(new_
         assert new_seats != 7 and "keeps the lost cluster's 7" in recovered["error"], recovered
         assert not (new / "founding.motion").exists()
         return
-    assert recovered["entries"] <= saved["position"], "set-up: the saved transfer is not in the recovered journal"
+    assert kept_entries(recovered) <= saved["position"], "set-up: the saved transfer is not in the recovered journal"
     assert "NOT known" in "".join(recovered["text"])
     cluster.run("recover", *survivors, "--examine", "--motion", new / "founding.motion")
 

@@ -1,6 +1,7 @@
 """A store that is full, damaged, lost or attacked costs no payment and no entry, and its seat raises an alarm."""
 
 import re
+import resource
 import shutil
 import subprocess
 
@@ -10,21 +11,11 @@ from harness import PATIENCE_S, Process, disks, stores, wait_until
 from harness.attacker import Attacker
 from harness.console import Console
 from harness.rebuilds import SHORT_PERIOD
-from harness.stores import copies_of, store_of, vault_of, wait_until_history_is_complete
+from harness.stores import STORE_ALARMS, alarmed, copies_of, has_raised, store_of, vault_of, wait_until_history_is_complete
 
 SEAT = 1
 SEGMENT_BITS = 6
 HISTORY = {"segment_bits": SEGMENT_BITS, "history": "200KB"}
-STORE_ALARMS = {"store_full", "store_failing", "store_incomplete", "segment_damaged", "history_lost"}
-
-
-def alarmed(cluster, *names):
-    return {seat["seat"] for seat in cluster.seats() if {alarm["name"] for alarm in seat["alarms"]} & set(names)}
-
-
-def has_raised(cluster, seat, name):
-    """By the log, since an alarm may end between two looks at `status`."""
-    return f'"alarm":"{name}"' in cluster.log(seat)
 
 
 def assert_all_is_well(cluster, load):
@@ -171,6 +162,7 @@ def test_a_killed_checker_is_replaced_with_its_vault(new_cluster):
     load = cluster.start_load()
     vault = Process.of(vault_of(cluster, SEAT)["pid"])
     (checker,) = (one for one in cluster.seat_processes(SEAT) if one.is_checker() and one.program() != "bwrap")
+    wait_until("it is limited", lambda: resource.prlimit(checker.pid, resource.RLIMIT_AS)[1] != resource.RLIM_INFINITY)
     checker.kill()
     wait_until("the vault is gone too", lambda: not vault.alive())
     cluster.wait_for_progress(300)
@@ -184,7 +176,8 @@ def test_an_attacker_who_roams_through_every_vault_changes_no_object(new_cluster
 
     def nothing_has_changed():
         for seat, before in enumerate(written):
-            now = {file: (file.stat().st_ino, file.stat().st_mode, file.read_bytes()) for file in stores.files_in(store_of(cluster, seat))}
+            now = {file: (file.stat().st_ino, file.stat().st_mode, file.read_bytes())
+                   for file in store_of(cluster, seat).glob("*/*/*/*/*")}
             assert before.items() <= now.items(), f"an object of seat {seat} has changed"
             written[seat] = now
         return True
@@ -201,5 +194,5 @@ def test_an_attacker_who_roams_through_every_vault_changes_no_object(new_cluster
     assert_all_is_well(cluster, load)
     assert nothing_has_changed()
     for seat in range(4):
-        assert {path.name for path in store_of(cluster, seat).iterdir()} == {"segment", "page", "index"}
+        assert {path.name for path in store_of(cluster, seat).iterdir()} == {"segment", "page", "index", "checkpoint", "piece"}
         assert stores.objects_in(store_of(cluster, seat)) == stores.objects_in(store_of(cluster, 0))

@@ -1,4 +1,4 @@
-"""The five promises under every fault at once. docs/promises.md has the results."""
+"""The five promises under every fault at once. docs/promises.md describes it."""
 
 import json
 import os

@@ -67,7 +67,10 @@ def check_keys_and_ids(old, new_gateway):
         for saved in (one for one in old.answers["keys"] if one["gateway"] == int(number)):
             reply = gateway.post(saved["target"], saved["key"], saved["request"])
             for now, was in zip(transfers_in(reply.body), transfers_in(saved["retried"]["body"]), strict=True):
-                assert now == was if is_old(was) else now["status"] in ("settled", "declined"), saved
+                if was["status"] == "held":
+                    assert now["status"] == "discarded", saved
+                else:
+                    assert now == was if is_old(was) else now["status"] in ("settled", "declined"), saved
         for name, was in old.answers["ids"][number].items():
             if "position" in was["body"] and is_old(was["body"]):
                 assert gateway.get(f"/v1/transfers/{name}").body == was["body"]

@@ -5,17 +5,22 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from collections import Counter
 
 import pytest
 
-from harness import KEELHOLD, keelhold
+from harness import KEELHOLD
 from harness.fixtures import NAMES, RELEASE
 from harness.images import small_images
-from harness.programs import run
+from harness.programs import BUILD, run
 
 # Not the syncs: a kill there leaves what a kill at the next of these does.
 WRITES = ["mkdir", "pwrite64", "fchmod", "renameat", "rename", "unlink", "unlinkat", "rmdir", "linkat"]
+
+
+def at_date(date):
+    return [f"LD_PRELOAD={BUILD / 'tests' / 'libset_back.so'}", f"STOPPED_AT={date}"] if date else []
 
 
 class Attempts:
@@ -26,33 +31,35 @@ class Attempts:
         self.command = ["upgrade", "--dir", directory, *flags, "--json"]
         self.unpacked = directory.rename(old.home / "unpacked")
 
-    def run_traced(self, *flags):
+    def run_traced(self, date, *flags):
         shutil.rmtree(self.directory, ignore_errors=True)
         subprocess.run(["cp", "--archive", "--link", self.unpacked, self.directory], check=True)
+        flags += tuple(f"--env={variable}" for variable in at_date(date))
         return run("strace", ["-o", self.old.home / "trace", *flags, KEELHOLD, *self.command], check=False)
 
-    def files(self, dated):
-        """What depends on the motion's date is compared by its size."""
-        def contents(path):
-            return path.stat().st_size if path.name in dated and "before-upgrade" not in path.parts else path.read_bytes()
+    def files(self):
+        return {path: (path.stat().st_mode, path.is_file() and path.read_bytes()) for path in self.directory.rglob("*")}
 
-        return {path: (path.stat().st_mode, path.is_file() and contents(path)) for path in self.directory.rglob("*")}
-
-    def kill_at(self, choose, dated=()):
-        """strace counts for each thread, and only the first makes the same calls in every run."""
-        whole = self.run_traced("-e", "trace=" + ",".join(WRITES))
-        assert whole.returncode == 0, whole.stderr
-        files = self.files(dated)
+    def kill_at(self, choose, dates=(None,)):
+        """The killed run has the first of the dates, and the next run the last. All files must be those of one date.
+        strace counts for each thread, and only the first makes the same calls in every run."""
+        wanted = []
+        for date in dates:
+            whole = self.run_traced(date, "-e", "trace=" + ",".join(WRITES))
+            assert whole.returncode == 0, whole.stderr
+            assert not date or len({path.read_bytes() for path in self.directory.glob("hosts/*/disks/*/checkpoint-*")}) <= 1
+            wanted.append(self.files())
         counts = Counter(re.findall(r"^(\w+)\(", (self.old.home / "trace").read_text(), re.MULTILINE))
         assert counts["renameat"] > 5
         for call in WRITES:
             for number in choose(counts[call]):
-                killed = self.run_traced("-e", f"trace={call}", "-e", f"inject={call}:signal=KILL:when={number}")
+                killed = self.run_traced(dates[0], "-e", f"trace={call}", "-e", f"inject={call}:signal=KILL:when={number}")
                 assert killed.returncode == -signal.SIGKILL, (call, number, killed.stderr)
                 self.check_fences()
-                said = keelhold(*self.command).stdout
+                said = run("env", [*at_date(dates[-1]), KEELHOLD, *self.command], check=True).stdout
                 assert said.replace("already_upgraded", "upgraded") == whole.stdout, (call, number)
-                assert self.files(dated) == files, (call, number)
+                found = self.files().items()
+                assert not min(({path for path, _ in found ^ files.items()} for files in wanted), key=len), (call, number)
 
     def check_fences(self):
         """A home that either release would run on is wholly that release's."""
@@ -73,9 +80,6 @@ def some(count):
     return sorted({1 + index * (count - 1) // 4 for index in range(5)}) if count else []
 
 
-DATED = {"upgrade.motion", "upgraded", "upgrade", "approved"}
-
-
 @pytest.mark.parametrize("machine", ["seat0", "seat1-replica0", "seat0-replica1", "seat1-vault0"])
 def test_a_machine_is_killed_at_each_write(network, old_cluster, machine):
     old = old_cluster("many-machines")
@@ -84,7 +88,8 @@ def test_a_machine_is_killed_at_each_write(network, old_cluster, machine):
 
 
 def kill_a_whole_cluster(old, choose):
-    Attempts(old, old.dir, "--images", small_images(old.home / "small", "v")).kill_at(choose, DATED)
+    now = int(time.time())
+    Attempts(old, old.dir, "--images", small_images(old.home / "small", "v")).kill_at(choose, (now, now + 1))
 
 
 @pytest.mark.parametrize("name", ["stopped", "never-started"])

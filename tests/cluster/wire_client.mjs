@@ -78,32 +78,33 @@ send(publicKey, sign(null, join("keelhold/dialler", binding, callee), key), u32(
 const proof = await incoming.next().catch((error) => (assert.equal(error.code, "ECONNRESET"), {}));
 assert.equal(proof.value?.length, 32 + 64 + 4, "the other end proved no key");
 
-// With IN_SESSION set it pays under the session that is open, as the process that holds it would.
-async function readOpenSession() {
-  const reads = join([2], u64(0), [3, 0], u64(0), [3, 4], u64(0));
-  const order = join(u32(0), publicKey, randomBytes(16), u64(0), u32(3), reads, u64(0), u64(0));
-  send([0, 0], order, sign(null, join(cluster, digestOf("keelhold/gateway-order", order)), key), u32(0));
-  const results = (await receive(1)).subarray(32 + 4);
-  return [...[0, 1, 2].map((index) => results.readBigUInt64LE(25 * index + 1 + 8)), randomBytes(8).readBigUInt64LE()];
+/** Signs a command of one operation or read. Returns its answer, from the result's `admissions` on. */
+async function execute(admissions, body) {
+  const command = join([2, 0], u32(0), publicKey, randomBytes(16), admissions, [1, 0], u32(body.length), body);
+  const request = digestOf("keelhold/gateway-command", command);
+  send([0, 0], command, sign(null, join(cluster, request), key), u32(0));
+  const answer = await receive(1);
+  assert.deepEqual(answer.subarray(0, 34), join(request, [0, 0]));
+  return answer.subarray(34);
 }
-const [id, session, after, origin] = process.env.IN_SESSION ? await readOpenSession() : [1, 0, 0, 0];
 
-const transfer = join([0], u64(id), u64(0), u64(1), u64(25), "by hand".padEnd(16, "\0"), u64(origin));
-const order = join(u32(0), publicKey, randomBytes(16), u64(id), u32(1), transfer, u64(session), u64(after));
-const request = digestOf("keelhold/gateway-order", order);
-send([0, 0], order, sign(null, join(cluster, request), key), u32(0));
+const book = await execute(u64(0), join(u32(0), u32(1), [2], u32(0)));
+const lastId = book.subarray(8 + 8 + 4 + 4 + 1).subarray(0, 8);
+const transfer = join([0], u64(0), u64(1), u64(25), "by hand".padEnd(16, "\0"), [0], u32(0), u32(0));
+const call = join(u32(0), randomBytes(16), lastId, [0], u32(1), transfer);
+const result = (await execute(book.subarray(0, 8), join(u32(1), call, u32(0)))).subarray(8 + 8 + 4);
+assert.equal(result[0], 0);
+const id = result.readBigUInt64LE(1);
 
-const answer = await receive(1);
-assert.deepEqual(answer.subarray(0, 32 + 4 + 1), join(request, u32(1), [0]));
-const path = answer.subarray(32 + 4 + 25 + 4);
+const path = result.subarray(36 + 4 + 4);
 const stages = path.subarray(4 + 32 * path.readUInt32LE());
 const attested = stages.subarray(4 + 4 * stages.readUInt32LE());
 const journalSize = attested.subarray(8 + 32 + 32 + 8 + 8 + 4 + 32).subarray(0, 8);
 
-const question = join(u32(0), u64(id), journalSize);
+const question = join(u32(0), u32(0), u64(id), journalSize);
 const claim = digestOf("keelhold/history-query", join([1], u64(0), question, Buffer.alloc(64)));
 send([3], u64(7), question, sign(null, join(cluster, claim), key));
 const entries = await receive(4);
 assert.deepEqual(entries.subarray(0, 12), join(u64(7), u32(1)));
-console.log(`keelhold-receipt-1:${join(cluster, entries.subarray(12), attested).toString("hex")}`);
+console.log(`keelhold-receipt-2:${join(cluster, entries.subarray(12, 20), entries.subarray(21), attested).toString("hex")}`);
 socket.destroy();

@@ -37,8 +37,8 @@ struct SevenSeats {
   // Where the lane of that seat's member begins.
   Tip opening(Seat seat) const { return {{seat}, {member(0).lease.terms.number, 1}}; }
   // A payment of 1 by gateway 0.
-  SharedBatch batch_after(Epoch epoch, const Tip& parent, TransferId id = 1) {
-    return make_batch(header_after(epoch, parent), {keys.request(0, {Transfer{id, 0, 1, 1}})});
+  SharedBatch batch_after(Epoch epoch, const Tip& parent, Amount amount = 1) {
+    return make_batch(header_after(epoch, parent), {keys.request(0, {MakeTransfer{0, 1, amount}})});
   }
 
   TestCluster keys{{.seats = seats}};
@@ -95,7 +95,7 @@ class FakeOutlet {
     std::ranges::move(effects.persist, std::back_inserter(records));
     std::ranges::move(effects.decided, std::back_inserter(decided));
     std::ranges::move(effects.equivocations, std::back_inserter(equivocations));
-    start_checks(process, effects, queue, on_checked);
+    start_checks(process, effects, on_checked);
     if (holds_syncs_ || records.empty() || queue.is_synced(records.size())) return false;
     queue.on_synced(records.size());
     queue.on_witnessed(records.size());

@@ -16,6 +16,7 @@ void FakeRuntime::submit(Queue queue, std::function<void()> work, std::function<
   // The work and its report are separate moments, so that a crash can fall between them.
   Time begin = busy_until != nullptr ? std::max(*busy_until, scheduler_.now()) : scheduler_.now();
   if (queue == Queue::compute) begin = std::max(begin, compute_stalled_until_);
+  if (queue == Queue::execute) begin = std::max(begin, execution_stalled_until_);
   if (queue == Queue::bulk_read) begin = std::max(begin, bulk_read_stalled_until_);
   const Time worked = begin + job_time() + (queue == Queue::log ? options_.log_sync : 0us);
   const Time reported = worked + scheduler_.random().between(1us, options_.shortest_job + 1us);

@@ -57,8 +57,9 @@ class FakeRuntime final : public Runtime {
   void stall_log(Duration duration) {
     log_busy_until_ = std::max(log_busy_until_, scheduler_.now() + duration);
   }
-  // The same for Queue::compute, and for Queue::bulk_read.
+  // The same for Queue::compute, Queue::execute and Queue::bulk_read.
   void stall_compute(Duration duration) { compute_stalled_until_ = scheduler_.now() + duration; }
+  void stall_execution(Duration duration) { execution_stalled_until_ = scheduler_.now() + duration; }
   void stall_bulk_read(Duration duration) { bulk_read_stalled_until_ = scheduler_.now() + duration; }
   // May be called from inside a job or an event.
   void stop() { *running_ = false; }
@@ -90,6 +91,7 @@ class FakeRuntime final : public Runtime {
   Time log_busy_until_;
   Time bulk_write_busy_until_;
   Time compute_stalled_until_;
+  Time execution_stalled_until_;
   Time bulk_read_stalled_until_;
   std::optional<Error> halted_;
 };

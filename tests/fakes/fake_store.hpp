@@ -14,7 +14,10 @@ namespace keelhold::fakes {
 class FakeStore final : public Intake {
  public:
   FakeStore(const Cluster& cluster, Runtime& runtime, Files& files)
-      : runtime_(runtime), writer_(files, is_full), checker_(cluster, writer_, writer_) {}
+      : runtime_(runtime),
+        writer_(files, is_full),
+        checker_(cluster, writer_, writer_),
+        checkpoints_(cluster, writer_, writer_, default_checkpoint_period) {}
 
   StoreReader& reader() { return writer_; }
 
@@ -23,6 +26,9 @@ class FakeStore final : public Intake {
     Offer changed = offer;
     tamper(changed);
     return checker_.admit(changed, runtime_.now());
+  }
+  OfferResult offer_checkpoint(const CheckpointOffer& offer) override {
+    return checkpoints_.admit(offer, runtime_.now());
   }
   WriteResult sync(const ObjectName& name) override { return writer_.sync(name); }
 
@@ -46,6 +52,7 @@ class FakeStore final : public Intake {
   Runtime& runtime_;
   Writer writer_;
   Checker checker_;
+  CheckpointChecker checkpoints_;
 };
 
 // With the pages that it closes, past the checker.

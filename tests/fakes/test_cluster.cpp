@@ -49,6 +49,7 @@ Cluster make_cluster(const ClusterShape& shape) {
   genesis.gateway_keys = sha256({encode(opening_keys(shape.opening))});
   auto cluster = Cluster::from(std::move(genesis));
   KEELHOLD_ASSERT(cluster.has_value());
+  cluster->set_remembered_calls(shape.remembered_calls);
   return std::move(*cluster);
 }
 
@@ -56,6 +57,12 @@ Cluster make_cluster(const ClusterShape& shape) {
 
 SigningKey test_key(std::string_view name, u64 number) {
   return SigningKey(sha256({bytes_of(name), encode(number)}));
+}
+
+GatewayRequest unsigned_request(std::size_t transfers, std::size_t reads) {
+  CommandBody body{.reads = std::vector<LedgerRead>(reads)};
+  if (transfers > 0) body.calls.push_back({.operations = std::vector<CallOperation>(transfers)});
+  return {{.operations = static_cast<u16>(transfers + reads), .body = encode(body)}};
 }
 
 TestCluster::TestCluster(const ClusterShape& shape) : cluster_(make_cluster(shape)) {}
@@ -96,24 +103,50 @@ AttestedHeader TestCluster::attest(const BlockHeader& header) const {
 SignedWardenList TestCluster::replace_warden(Seat seat, const WardenList& before) const {
   const Term term = warden_of(cluster_, before, seat).term + 1;
   SignedWardenList wardens{before.with_next(seat, later_warden_key(seat, term).public_key())};
-  for (u16 index = 0; index < cluster_.genesis().operator_threshold; ++index) {
-    wardens.signatures.push_back({index, cluster_.sign(operator_key(index), digest_of(wardens.list))});
-  }
+  wardens.signatures = operators_sign(digest_of(wardens.list));
   return wardens;
 }
 
-GatewayRequest TestCluster::request(GatewayId gateway, std::vector<Operation> operations, TransferId floor) {
-  const SigningKey key = gateway_key(gateway);
-  const GatewayOrder order{gateway, key.public_key(), nonces_.bytes<16>(), floor, std::move(operations)};
-  return {order, cluster_.sign(key, digest_of(order))};
+std::vector<OperatorSignature> TestCluster::operators_sign(const Digest& subject) const {
+  std::vector<OperatorSignature> signatures;
+  for (u16 index = 0; index < cluster_.genesis().operator_threshold; ++index) {
+    signatures.push_back({index, cluster_.sign(operator_key(index), subject)});
+  }
+  return signatures;
 }
 
-OperatorRequest TestCluster::request(const OperatorOrder& order) const {
-  OperatorRequest signed_order{order};
-  for (u16 index = 0; index < cluster_.genesis().operator_threshold; ++index) {
-    signed_order.signatures.push_back({index, cluster_.sign(operator_key(index), digest_of(order))});
-  }
-  return signed_order;
+Call TestCluster::call(BookId book, std::vector<CallOperation> operations, TransferId read_to) {
+  return {.book = book, .key = nonces_.bytes<16>(), .read_to = read_to, .operations = std::move(operations)};
+}
+
+GatewayRequest TestCluster::request(GatewayId gateway, std::vector<CallOperation> operations) {
+  return body_request(gateway, {.calls = {call(gateway, std::move(operations))}});
+}
+
+GatewayRequest TestCluster::read_request(GatewayId gateway, std::vector<LedgerRead> reads) {
+  return body_request(gateway, {.reads = std::move(reads)});
+}
+
+GatewayRequest TestCluster::body_request(GatewayId gateway, const CommandBody& body, u64 admissions) {
+  const SigningKey key = gateway_key(gateway);
+  GatewayCommand command{
+      .gateway = gateway, .key = key.public_key(), .nonce = nonces_.bytes<16>(), .admissions = admissions};
+  command.set_body(body);
+  return {command, cluster_.sign(key, digest_of(command))};
+}
+
+ClerkRequest TestCluster::clerk_request(const ClerkAction& action) {
+  const SigningKey key = operator_key(0);
+  const ClerkCommand command = clerk_command(key.public_key(), nonces_.bytes<16>(), action);
+  return {command, cluster_.sign(key, digest_of(command))};
+}
+
+NumberedRequest TestCluster::request(const NumberedCommand& command) const {
+  return {command, operators_sign(command.digest())};
+}
+
+StopRequest TestCluster::request(const StopCommand& command) const {
+  return {command, operators_sign(digest_of(command))};
 }
 
 HandoverRequest TestCluster::request(const HandoverOrder& order) const {

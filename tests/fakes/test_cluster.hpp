@@ -20,10 +20,14 @@ struct ClusterShape {
   u64 checkpoint_blocks = 16;
   u64 checkpoint_operations = 256;
   u16 door_hosts = 0;  // of each seat, with one bay each
+  u64 remembered_calls = limits::remembered_calls;
 };
 
 // The same name and number always give the same key.
 SigningKey test_key(std::string_view name, u64 number = 0);
+
+// For tests of sizes. It may be over every limit.
+GatewayRequest unsigned_request(std::size_t transfers, std::size_t reads = 0);
 
 // A genesis together with every key behind it.
 class TestCluster {
@@ -50,12 +54,23 @@ class TestCluster {
   // `before`, with later_warden_key() as the seat's next warden.
   SignedWardenList replace_warden(Seat seat, const WardenList& before = {}) const;
 
-  // Each call takes a new nonce.
-  GatewayRequest request(GatewayId gateway, std::vector<Operation> operations, TransferId floor = 1);
-  OperatorRequest request(const OperatorOrder& order) const;
+  // A call in the gateway's own book, under a new key. Its `read_to` of 0 is right until the ring turns over,
+  // unless the book has older ids.
+  Call call(BookId book, std::vector<CallOperation> operations, TransferId read_to = 0);
+
+  // Each of the next four takes a new nonce. The opening's gateways start with 0 admissions.
+  GatewayRequest request(GatewayId gateway, std::vector<CallOperation> operations);  // one call()
+  GatewayRequest read_request(GatewayId gateway, std::vector<LedgerRead> reads);
+  GatewayRequest body_request(GatewayId gateway, const CommandBody& body, u64 admissions = 0);
+  ClerkRequest clerk_request(const ClerkAction& action);  // signed by the first operator
+
+  NumberedRequest request(const NumberedCommand& command) const;
+  StopRequest request(const StopCommand& command) const;
   HandoverRequest request(const HandoverOrder& order) const;
 
  private:
+  std::vector<OperatorSignature> operators_sign(const Digest& subject) const;
+
   Cluster cluster_;
   Random nonces_{0};
 };

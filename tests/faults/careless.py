@@ -1,7 +1,7 @@
-"""A member that runs its gateway twice, restores backups and damages outboxes, while its programs retry their keys.
+"""A member that runs its gateway twice, restores backups and damages key caches, while its programs retry their keys.
 
-A gateway may then refuse to pay for good, so each episode takes a new gateway number. Whatever happens, no key may pay
-twice, no final answer may be false, and no gateway may crash. After kills and moves alone, every key must get its verdict.
+Each episode takes a new gateway number. Whatever happens, no key may pay twice, no final answer may be false, no gateway may
+crash, and every key must get its verdict.
 The export has no references, so the payments of one number differ in their amounts.
 """
 
@@ -19,16 +19,28 @@ from contextlib import suppress
 
 FIRST_PORT = 8600
 MISHAPS = ["twin", "twin", "restore", "restore", "lose", "damage", "damage", "damage_in_use", "mix_files", "readmit", "unnamed", "kill"]
+# Payments that name no book share the member's first with `bench`, whose largest amount is one more than all the money.
+UNNAMED_AMOUNTS = range(7 * 10**14, 7 * 10**14 + 10**6)
 
 
-def outbox_files(directory):
-    return sorted(file for file in directory.rglob("*.sqlite*") if file.stat().st_size and not file.name.endswith("shm"))
+def cache_files(directory):
+    return sorted(directory.rglob("keys-*"))
+
+
+def flip_bits(file, chance):
+    places = [place for place, byte in enumerate(file.read_bytes()[:chance.choice([4096, None, None])]) if byte]
+    with file.open("r+b") as opened:
+        for place in chance.choices(places, k=chance.choice([1, 1, 20])):
+            opened.seek(place)
+            byte = opened.read(1)[0]
+            opened.seek(place)
+            opened.write(bytes([byte ^ 1 << chance.randrange(8)]))
 
 
 class Machine:
     """A gateway with a directory of its own, as in production."""
 
-    def __init__(self, episode, number, outbox=None):
+    def __init__(self, episode, number, cache=None):
         self.episode, self.number, self.child = episode, number, None
         self.port = next(episode.member.ports)
         self.home = episode.home / f"machine{self.port}"
@@ -36,8 +48,8 @@ class Machine:
         shutil.copy(episode.run.dir / "genesis", self.home)
         (self.home / "key").touch(0o600)
         (self.home / "key").write_bytes((episode.run.dir / "keys" / "gateways").read_bytes()[32 * number:][:32])
-        if outbox:
-            shutil.copytree(outbox, self.home / "gateways")
+        if cache:
+            shutil.copytree(cache, self.home / "gateways")
         self.flags = ["--dir", self.home, "--gateway", str(number), "--key", self.home / "key"]
         self.start()
 
@@ -52,14 +64,14 @@ class Machine:
             self.episode.broke("gateway ended by itself", f"with {code}: {(self.home / 'log').read_text(errors='replace')[-300:]}")
 
     def files(self):
-        return outbox_files(self.home / "gateways")
+        return cache_files(self.home / "gateways")
 
     def ask(self, path, key=None, body=None, named=True):
         headers = {"Keelhold-Gateway": str(self.number)} if named else {}
         headers |= {"Idempotency-Key": key, "Content-Type": "application/json"} if key else {}
         connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=3)
         try:
-            connection.request("POST" if key else "GET", path, body and json.dumps(body), headers)
+            connection.request("POST" if key else "GET", path, None if body is None else json.dumps(body), headers)
             reply = connection.getresponse()
             return reply.status, reply.read().decode()
         except (OSError, http.client.HTTPException):
@@ -71,6 +83,7 @@ class Machine:
 class Order:
     def __init__(self, key, payments, sent_us):
         self.key, self.payments, self.sent_us, self.told, self.is_final = key, payments, sent_us, [], False
+        self.is_named, self.is_replaced = int(payments[0]["amount"]) not in UNNAMED_AMOUNTS, False
 
 
 class Episode:
@@ -86,9 +99,9 @@ class Episode:
 
     # ---- The member's programs
 
-    def new_order(self, chance):
+    def new_order(self, chance, above=0):
         debit = self.number % self.member.institutions + self.member.institutions * chance.randrange(4)
-        amounts = [next(self.amounts) for _ in range(chance.choice([1, 1, 1, 3, 12]))]
+        amounts = [above + next(self.amounts) for _ in range(chance.choice([1, 1, 1, 3, 12]))]
         payments = [{"debit": str(debit), "credit": str(debit + 1), "amount": str(amount), "reference": f"r{amount}"} for amount in amounts]
         self.orders.append(order := Order(f"k{amounts[0]}", payments, self.run.now_us()))
         return order
@@ -100,23 +113,23 @@ class Episode:
         elif said["status"] in ("settled", "declined", "discarded"):
             self.finals.append((order, payment, said, self.run.now_us()))
 
-    def post(self, machine, order, named=True):
+    def post(self, machine, order):
         batch = len(order.payments) > 1
         code, text = machine.ask("/v1/batches" if batch else "/v1/transfers", order.key,
-                                 {"transfers": order.payments} if batch else order.payments[0], named)
+                                 {"transfers": order.payments} if batch else order.payments[0], order.is_named)
         self.counts[f"http {code}"] += 1
         if code in (200, 202):
             for payment, said in zip(order.payments, json.loads(text)["transfers"] if batch else [json.loads(text)], strict=True):
                 self.hear(order, payment, said)
                 order.told.append((payment, said))
             order.is_final |= code == 200
-        elif code not in (0, 503) and named:
+        elif code not in (0, 503):
             self.broke("http", f"key {order.key}: {code} {text[:300]}")
 
     def look_up(self, machine, order, payment, told, receipt):
-        code, text = machine.ask(f"/v1/transfers/{told['id']}{'/receipt' * receipt}")
+        code, text = machine.ask(f"/v1/transfers/{told['id']}{'/receipt' * receipt}", named=order.is_named)
         self.counts[f"{'receipt' if receipt else 'look-up'} {code}"] += 1
-        if code == 404 and told["status"] in ("settled", "declined") and not receipt:
+        if code == 404 and told["status"] in ("settled", "declined"):
             self.broke("a verdict is denied", f"{told}: {text[:300]}")
         elif code == 200 and not receipt:
             self.hear(order, payment, json.loads(text))
@@ -124,9 +137,15 @@ class Episode:
             (file := self.home / f"receipt-{threading.get_ident()}").write_text(text)
             done = subprocess.run(["keelhold", "receipt", "verify", "--genesis", self.run.dir / "genesis", "--json", file], capture_output=True, text=True)
             proved = json.loads(done.stdout) if not done.returncode else {}
-            if proved.get("kind") == "void_ids":
+            if done.returncode and "expire" in done.stdout + done.stderr:
+                self.counts["receipts expired on arrival"] += 1
+            elif done.returncode:
+                self.broke("receipt", f"the one for {told} does not verify: {done.stdout} {done.stderr}")
+            elif proved.get("kind") == "void_ids":
                 self.voids.append((payment, told["id"], proved["journal_size"]))
-            elif proved and str(proved["amount"]) not in (payment["amount"], "0"):
+            elif proved.get("kind") == "cancellation":  # then the journal must lack the payment
+                self.hear(order, payment, {"status": "discarded", "id": proved["id"]})
+            elif proved and str(proved["amount"]) != payment["amount"]:
                 self.broke("an answer about another payment", f"the receipt for {told} of {payment} proves {proved}")
 
     def call(self, index):
@@ -155,7 +174,7 @@ class Episode:
 
     def kill(self, machine, meanwhile=lambda: None):
         machine.kill()
-        with suppress(OSError, IndexError):  # it may have had no outbox yet
+        with suppress(OSError, IndexError):  # it may have had no file yet
             meanwhile()
         machine.start()
 
@@ -166,8 +185,8 @@ class Episode:
     def move(self, machine):
         """The whole directory goes to another machine, as the guide says."""
         machine.kill()
-        outbox = machine.home / "gateways"
-        self.machines[self.machines.index(machine)] = Machine(self, self.number, outbox if outbox.exists() else None)
+        cache = machine.home / "gateways"
+        self.machines[self.machines.index(machine)] = Machine(self, self.number, cache if cache.exists() else None)
 
     def lose(self, machine):
         self.kill(machine, lambda: shutil.rmtree(machine.home / "gateways"))
@@ -180,48 +199,53 @@ class Episode:
 
     def mix_files(self, machine):
         def put_one_back():
-            file = self.chance.choice(outbox_files(backup := self.chance.choice(self.backups)))
+            file = self.chance.choice(cache_files(backup := self.chance.choice(self.backups)))
             shutil.copy(file, machine.home / "gateways" / file.relative_to(backup))
         self.kill(machine, put_one_back)
 
     def damage_in_use(self, machine):
         with suppress(OSError, IndexError):
-            file = self.chance.choice(machine.files())
-            places = [place for place, byte in enumerate(file.read_bytes()[:self.chance.choice([4096, None, None])]) if byte]
-            with file.open("r+b") as opened:
-                for place in self.chance.choices(places, k=self.chance.choice([1, 1, 20])):
-                    opened.seek(place)
-                    byte = opened.read(1)[0]
-                    opened.seek(place)
-                    opened.write(bytes([byte ^ 1 << self.chance.randrange(8)]))
+            flip_bits(self.chance.choice(machine.files()), self.chance)
+            self.counts["key files damaged"] += 1
 
     def damage(self, machine):
         self.kill(machine, lambda: self.damage_in_use(machine))
 
     def readmit(self, machine):
         key = json.loads(subprocess.check_output(["keelhold", "admin", "show", "--json", machine.home / "key"]))["public_key"]
-        for words in ["revoke-gateway"], ["admit-gateway", "--institution", self.number % self.member.institutions, "--public-key", key]:
-            self.command("admin", *words, "--dir", self.run.dir, "--gateway", self.number)
-            time.sleep(1.5)
+        flags = ["--dir", self.run.dir, "--gateway", self.number]
+        self.command("admin", "revoke-gateway", *flags)
+        time.sleep(1.5)
+        # An outage can outlast the command's timeout, and a gateway that stays revoked owes no verdict.
+        admission = ["admin", "admit-gateway", "--institution", self.number % self.member.institutions, "--public-key", key, *flags]
+        while not self.command(*admission) and not self.run.abandoned:
+            time.sleep(0.5)
+        time.sleep(1.5)
 
     def unnamed(self, machine):
         """A caller that names no gateway, and reaches the member's other one with its retry."""
         self.sibling = self.sibling or Machine(self, self.number + self.member.institutions)
         time.sleep(1)
-        order = self.new_order(self.chance)
+        order = self.new_order(self.chance, UNNAMED_AMOUNTS.start)
         for one in machine, self.sibling:
-            self.post(one, order, named=False)
+            self.post(one, order)
 
     def command(self, *words):
         done = subprocess.run(["keelhold", *map(str, words), "--timeout", "4"], capture_output=True, text=True, errors="replace")
         self.counts[f"{words[0]} {words[1]} {'done' if not done.returncode else 'refused'}"] += 1
         if done.returncode < 0:
             self.broke("crash", f"{words}: {done.stderr[-300:]}")
+        return not done.returncode
 
-    def tidy(self, machine):
-        verb = self.chance.choice(["release", "release", "discard"])
-        self.story.append(verb)
-        self.kill(machine, lambda: self.command("outbox", verb, "--all", *machine.flags))
+    def cancel(self, machine, order):
+        """True if the key is now spent on nothing."""
+        code, text = machine.ask("/v1/cancellations", order.key, {})
+        self.counts[f"cancellation {code}"] += 1
+        if code not in (0, 200, 202, 409, 503):
+            self.broke("http", f"cancelling key {order.key}: {code} {text[:300]}")
+        for payment in order.payments * (code == 200):
+            self.hear(order, payment, json.loads(text))
+        return code == 200
 
     def play(self, mishaps):
         callers = [threading.Thread(target=self.call, args=[index], daemon=True) for index in range(3)]
@@ -236,10 +260,12 @@ class Episode:
             getattr(self, mishap)(machine)
             if mishap == "readmit" or mishap not in ("kill", "move", "unnamed") and self.chance.random() < 0.5:
                 time.sleep(1.5)
-                self.tidy(self.chance.choice(self.machines))
+                self.story.append("cancel")
+                for order in self.orders[-1:] + [order for order in self.orders if not order.is_final][:3]:
+                    self.cancel(self.chance.choice(self.machines), order)
         time.sleep(2)
         self.paying = False
-        while set(mishaps) <= {"kill", "move"} and (waiting := [order.key for order in self.orders if not order.is_final]):
+        while waiting := [order.key for order in self.orders if not order.is_final]:
             if self.run.abandoned:
                 self.broke("unanswered", waiting[:5])
                 break
@@ -259,8 +285,6 @@ class Episode:
         for entry in entries:
             of_amount[entry[5]].append(entry)
         for amount, found in of_amount.items():
-            if amount == "0":  # a discard
-                continue
             if amount not in sent or any(entry[3:5] != [sent[amount][1]["debit"], sent[amount][1]["credit"]] for entry in found):
                 self.broke("invented transfer", found)
             elif len(found) > 1:
@@ -268,7 +292,7 @@ class Episode:
         for order, payment, said, done_us in self.finals:
             found = of_amount.get(payment["amount"], [])
             if said["status"] == "discarded":
-                if found:
+                if found and not order.is_replaced:
                     self.broke("a discarded payment was paid", f"{order.key}: {said['id']}, {found}")
             elif not any([entry[0], entry[2], entry[6]] == [said["position"], said["id"], said.get("reason", "ok")] for entry in found):
                 self.broke("a false verdict", f"{order.key}: {said}, but the journal has {found}")
@@ -311,6 +335,6 @@ class CarelessMember(threading.Thread):
         entries = collections.defaultdict(list)
         with open(journal) as lines:
             for entry in (line.rstrip().split(",") for line in lines):
-                if int(entry[1]) >= self.first and int(entry[0]) >= first_position:
+                if (int(entry[1]) >= self.first or int(entry[5]) in UNNAMED_AMOUNTS) and int(entry[0]) >= first_position:
                     entries[(int(entry[1]) - self.first) % self.institutions].append(entry)
         return [row for index, episode in enumerate(self.episodes) for row in episode.judge(entries[index])]

@@ -3,8 +3,8 @@
 With keelhold and keelhold-check on the PATH:  disaster.py --out DIR [--seed S] [--rounds N]     Exits with 1 if a promise was broken.
 
 Each round has a cluster of its own. `recover` is killed several times before it may finish. The survivors are honest, so f+1 of
-them must keep every saved transfer. A single one lags, so some are lost: the member retries their keys and releases them, as the guide
-says, or else pays them under new keys while its programs go on retrying the old ones. Either way each must be paid exactly once.
+them must keep every saved transfer. A single one lags, so some are lost: the member retries their keys, as the guide says,
+or else cancels those and pays under new keys while its programs go on retrying the old ones. Either way each must be paid exactly once.
 """
 import argparse
 import collections
@@ -25,17 +25,17 @@ from careless import Episode, Order
 from faults import Process
 
 ACCOUNTS, GATEWAYS, INSTITUTIONS, BALANCE = 2000, 40, 4, 500_000
-# Seats, survivors, and whether the member releases what is held.
+# Seats, survivors, and whether the member retries the keys that were lost.
 SHAPES = [(4, 1, True), (4, 1, False), (7, 3, True), (4, 2, False), (4, 3, True), (7, 1, False), (7, 5, False)]
 broken, counts = [], collections.Counter()
 
 
 class Round:
-    def __init__(self, out, seed, replicas, kept, releases):
+    def __init__(self, out, seed, replicas, kept, retries):
         self.out, self.dir, self.chance, self.zero = out, out / "cluster", random.Random(seed), time.time()
         self.replicas, self.f, self.survivors = replicas, (replicas - 1) // 3, self.chance.sample(range(replicas), kept)
         self.member = SimpleNamespace(driver=self, seed=seed, counts=counts, institutions=INSTITUTIONS, ports=itertools.count(self.chance.randrange(20000, 30000)))
-        self.episode, self.bench, self.releases = None, None, releases
+        self.episode, self.bench, self.retries = None, None, retries
 
     def now_us(self):
         return int((time.time() - self.zero) * 1e6)
@@ -144,12 +144,13 @@ class Round:
                     return self.broke("unanswered", f"{order.key} after the recovery: {order.told[-1:]}, {machine.ask('/v1/health')}")
                 time.sleep(0.01)
 
-        if self.releases:
-            owed = [order for order in episode.orders if any(payment in missing for payment in order.payments)]
+        owed = [order for order in episode.orders if any(payment in missing for payment in order.payments)]
+        if not self.retries:
             for order in owed:
-                repeat(order, lambda order: order.is_final or order.told and all(told["status"] != "unknown" for _, told in order.told[-len(order.payments):]))
-            episode.kill(machine, lambda: episode.command("outbox", "release", "--all", *machine.flags))
-        else:
+                order.is_replaced = True
+                while not episode.cancel(machine, order):
+                    assert time.monotonic() < deadline, f"key {order.key} cannot be cancelled"
+                    time.sleep(0.01)
             owed = [Order(f"again{payment['amount']}", [payment], 0) for payment in missing]
         self.start_callers()
         for order in owed + [episode.new_order(self.chance)]:

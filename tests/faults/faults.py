@@ -5,6 +5,7 @@ Run as root, with keelhold, keelhold-check, nft, node, openssl and cc on the PAT
 It runs in a network namespace of its own, and starts each warden and agent itself, as systemd would. A preloaded
 shim makes every host dial from its own address, so partitions are tight. Beside `keelhold bench`, threads pay and read
 through HTTP gateways that are killed, paused and cut off too, and a careless member (careless.py) misuses further ones.
+Each HTTP gateway's member follows its feed (follower.py). Later members hold, capture, return and pay payrolls, under operators' orders (clearing.py).
 Only f seats at a time lose data or lie; any number may stop, or get old replica disks.
 DIR keeps the logs, faults.log and result.json. The exit status is 1 if any promise was broken. A seed fixes the draws, not the timing.
 
@@ -17,8 +18,10 @@ DIR keeps the logs, faults.log and result.json. The exit status is 1 if any prom
     faults.py --out r7 --faults strangers,headers,relay,payroll --hold 12 --long 0     # none of these excuses a long wait
     faults.py --out r8 --hostile persist --leaders --kinds censor,equivocate --faults rebuild --hold 15 --long 0
     faults.py --out r9 --hostile persist --power-cuts --faults roll_back,roll_back,blackout,one_witness,witnesses --long 0
+    faults.py --out r10 --twins 2 --faults gateway,empty_gateway,kill,cut_seat      # each retry goes to either of two gateways
+    faults.py --out r11 --rate 3000 --period 960 --power-cuts --faults reused_logs --long 0
 
-tests/cluster/test_faults.py has the runs of `make soak`, and docs/promise-list.md the promises.
+tests/cluster/test_faults.py has the runs of `make soak`, and docs/promises.md the promises.
 """
 import argparse
 import collections
@@ -42,7 +45,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from careless import CarelessMember
+from careless import CarelessMember, cache_files, flip_bits
+from clearing import ClearingHouse
+from follower import Follower
 from strangers import listening_addresses, relaying, send_endless_header, send_mangled_requests
 
 SHIM = r"""
@@ -69,11 +74,13 @@ HANDOVER_STEPS = ["starting incarnation \\d+:", "fetches checkpoint", "installed
                   "handing over", "begins after block", "fills the seat", "wiping incarnation", "starting a copy",
                   "wiping the old copy", "of door \\d+: ", "has replaced"]
 # Each needs a whole cluster. All but the first are played only if --faults names them.
-LOSSES = ["spoil", "swap", "roll_back", "blackout", "replace_warden", "damage_warden", "old_warden"]
+LOSSES = ["spoil", "swap", "roll_back", "blackout", "reused_logs", "replace_warden", "damage_warden", "old_warden", "culprit"]
 ON_SUSPECTS = [*LOSSES, "relay", "leased_strangers"]
-HITS_NO_SEAT = ["gateway", "rebuild", "strangers", "headers", "payroll", "one_witness"]
+HITS_NO_SEAT = ["gateway", "empty_gateway", "damage_keys", "rebuild", "strangers", "headers", "payroll", "one_witness", "loss"]
 MOST_MEGABYTES = {"replica": 1500, "gateway": 1024, "console": 1024}  # as the runbook and the systemd units have it
 HERE = Path(__file__).resolve().parent
+TWIN_PORTS = 20  # between the gateways that run under one number
+SURGE_S, SURGE_CLEARS_S = range(20, 30), 50  # --surge is the rate then; a wait counts from when the backlog should have cleared
 CLOCK_SLACK_US = 100_000  # between bench's clock and ours, for a judge that takes one record
 
 
@@ -83,7 +90,7 @@ def arguments():
     p.add_argument("--seed", default="1")
     for name, value in dict(replicas=4, doors=1, period=20, accounts=2000, gateways=200, institutions=40, rate=500,
                             seconds=300, calm=70, http=3, members=3, patience=150, linger=0, largest_batch=1000,
-                            careless=1, payroll=40, hold=0, longest_wait=10).items():
+                            careless=1, clearing=1, payroll=40, hold=0, longest_wait=10, twins=1, surge=0).items():
         p.add_argument("--" + name.replace("_", "-"), type=int, default=value)
     p.add_argument("--segment-bits", type=int, default=10)
     p.add_argument("--up", default="", help="more flags for `keelhold up`")
@@ -243,10 +250,11 @@ class Member(threading.Thread):
         while not run.abandoned:
             sent = run.now_us()
             timeout = self.chance.choice([0.01, 5, 5, 5, 5, 5, 5, 5])
-            connection = (http.client.HTTPSConnection("127.0.0.1", self.port, timeout=timeout, context=self.tls) if self.tls
-                          else http.client.HTTPConnection("127.0.0.1", self.port, timeout=timeout))
+            port = self.port + TWIN_PORTS * random.randrange(args.twins)
+            connection = (http.client.HTTPSConnection("127.0.0.1", port, timeout=timeout, context=self.tls) if self.tls
+                          else http.client.HTTPConnection("127.0.0.1", port, timeout=timeout))
             try:
-                connection.request("POST" if key else "GET", path, body and json.dumps(body), headers)
+                connection.request("POST" if key else "GET", path, json.dumps(body) if key else None, headers)
                 reply = connection.getresponse()
                 code, text = reply.status, reply.read().decode()
             except (OSError, http.client.HTTPException):
@@ -257,7 +265,7 @@ class Member(threading.Thread):
             if code == 200:
                 self.waiting_since = None
                 return first if key else sent, run.now_us(), text if path.endswith("receipt") else json.loads(text)
-            if code not in (0, 202, 503) or '"held"' in text or "outbox-unsafe" in text:
+            if code not in (0, 202, 503):
                 run.broke("http", f"gateway {self.number} {path} {key}: {code} {text[:300]}")
                 time.sleep(1)
                 if code not in (202, 503):
@@ -278,20 +286,16 @@ class Member(threading.Thread):
 
     def post(self, op, key, payments):
         seen, batch = [], len(payments) > 1
-        try:
-            sent, done, said = self.ask("/v1/batches" if batch else "/v1/transfers", key, {"transfers": payments} if batch else payments[0], seen)
-        except TimeoutError:  # the run has failed already; these rows keep the checker from calling the payments invented
-            for payment, told in zip(payments, seen[-1].get("transfers", seen[-1:]) if seen and op == "transfer" else []):
-                self.rows.append((0, None, self.number, op, told["id"].partition("-")[0], payment["debit"], payment["credit"], payment["amount"], "unknown", "", ""))
-            raise
+        sent, done, said = self.ask("/v1/batches" if batch else "/v1/transfers", key, {"transfers": payments} if batch else payments[0], seen)
         verdicts = said["transfers"] if batch else [said]
         for payment, verdict in zip(payments, verdicts, strict=True):
             self.verdict(op, sent, done, payment, verdict)
-        for earlier in seen:
-            for old, new in zip(earlier["transfers"] if batch else [earlier], verdicts):
-                # Until its verdict, an id is told with its origin.
-                if old["id"].partition("-")[0] != new["id"] or (old["status"] != "unknown" and old != new):
-                    run.broke("http", f"key {key} was told {old} and then {new}")
+        # Until its verdict, a transfer has an id that is made of its key.
+        early = {tuple((told["id"], told["status"]) for told in (earlier["transfers"] if batch else [earlier])) for earlier in seen}
+        for told in early:
+            if len(early) > 1 or any(status != "unknown" for _, status in told) or any(
+                    self.ask(f"/v1/transfers/{told[index][0]}")[2] != verdicts[index] for index in {0, len(told) - 1}):
+                run.broke("http", f"key {key} was told {told[:3]} and then {verdicts[:3]}")
         positions = [int(v.get("position", -1)) for v in verdicts]
         if positions != sorted(positions):
             run.broke("batch order", f"key {key}: {positions[:20]}")
@@ -350,7 +354,12 @@ class Member(threading.Thread):
             cursor = "&cursor=" + said["next_cursor"]
         asked = len(lines) + ("next_cursor" not in said)  # the last page says that there is no more
         self.rows.append((*pages[0][:2], self.number, "statement", 0, account, asked, 0, "ok", pages[0][2]["position"], ";".join(l["position"] for l in lines)))
-        self.lines += [",".join(str(l[k]) for k in ("position", "gateway", "id", "debit", "credit", "amount")) + ",ok" for l in lines[:3] + lines[-3:]]
+        for line in lines:
+            is_payer = (int(line["debit"]) - self.number) % args.institutions == 0
+            # Invented history is in format 1, which hides nothing.
+            if ("id" in line) != is_payer and (is_payer or "--history" not in args.up):
+                run.broke("the payer, and nobody else, sees a payment's id", f"gateway {self.number}: {line}")
+        self.lines += [",".join(str(l.get(k, "")) for k in ("position", "gateway", "id", "debit", "credit", "amount")) + ",ok" for l in lines[:3] + lines[-3:]]
 
     def run(self):
         acts = [self.pay] * 10 + [self.replay, self.look_up, self.balance, self.statement] * 2
@@ -382,6 +391,16 @@ class PayrollFile(Member):
             self.counts["payroll files retried"] += 1
 
 
+class Retrier(Member):
+    """Makes a few payments, and then only repeats them, so that it never waits for a new one."""
+
+    def run(self):
+        while not run.ending:
+            with suppress(TimeoutError):
+                self.pay() if len(self.paid) < 20 else self.replay()
+            time.sleep(0.05)
+
+
 class Run:
     def __init__(self):
         self.out, self.dir = args.out.resolve(), args.out.resolve() / "cluster"
@@ -390,6 +409,7 @@ class Run:
         self.lease = args.period + min(max(args.period / 4, 15), 1200 - args.period)
         self.broken, self.counts, self.exits, self.peaks = [], collections.Counter(), [], {}
         self.units, self.members, self.hostile, self.ever_hostile, self.suspects, self.outages = [], [], [], [], [], []
+        self.followers, self.house = [], None
         self.ending = self.abandoned = self.over = False
         self.playing, self.careless, self.tls_at, self.token = True, None, {}, os.urandom(32).hex()
         self.unwell, self.excuses = set(), []  # the seats hit since the cluster was last whole; when those were more than f
@@ -407,7 +427,7 @@ class Run:
 
     def broke(self, what, detail):
         if sum(w == what for w, _ in self.broken) < 5:
-            self.broken.append((what, detail))
+            self.broken.append((what, detail := str(detail)[:3000]))
             self.say("BROKEN", what, detail)
 
     def note_exit(self, unit):
@@ -454,17 +474,9 @@ class Run:
                 self.keep_store_at_home(file, int(seat), kind)
                 self.units[-1].move_to_own_file_system(file.parent)
         for i in range(args.http):
-            number = args.gateways + i
-            (home := self.out / f"gateway{number}").mkdir()
-            for name in "genesis", "cluster.toml", "keys":
-                (home / name).symlink_to(self.dir / name)
-            self.units.append(Unit(f"gateway{number}", "gateway", None, f"127.0.1.{i + 1}", ["keelhold", "gateway", "--dir", str(home),
-                              "--gateway", str(number), "--timeout", "2", "--listen", f"127.0.0.1:{8470 + i}"], self.out / "gateways.log"))
-            if i == 1:
-                self.units[-1].command += self.use_tls(8470 + i)
-            if args.power_cuts:
-                self.units[-1].move_to_own_file_system(home)
-            self.members += [Member(number, 8470 + i, k) for k in range(args.members)]
+            self.add_gateways(number := args.gateways + i, port := 8470 + i)
+            self.members += [Member(number, port, k) for k in range(args.members)] + [Retrier(number, port, "retries")] * bool(args.surge)
+            self.followers += [Follower(self, Member(number, port, "feed"), number % args.institutions)] * ("--history" not in args.up)
         self.units.append(Unit("console", "console", None, "127.0.1.100", ["keelhold", "console", "--dir", str(self.dir), "--listen", "127.0.0.1:8469"],
                                self.out / "console.log"))
         for job in self.supervise, self.watch:
@@ -472,26 +484,50 @@ class Run:
         time.sleep(3)
         if not self.wait_until_whole():
             return False
+        if args.clearing:
+            self.house = ClearingHouse(self, args.seed, args.institutions, self.serve_new_member)
         self.zero = int(time.time()) + (20 if args.gateways > 1000 else 4)
         load = ["--rate", args.rate, "--seconds", args.seconds, "--gateways", args.gateways]
+        load += ["--surge-rate", args.surge, "--surge-from", SURGE_S.start, "--surge-seconds", len(SURGE_S)] * bool(args.surge)
         self.trace = args.trace_command and subprocess.Popen(shlex.split(args.trace_command), stdout=subprocess.PIPE)
         self.bench = subprocess.Popen(
             list(map(str, ["keelhold", "bench", "--dir", self.dir, "--record", self.out / "bench.record", "--json", "--start-at", self.zero,
                            *(["--trace", "-"] if self.trace else load)])),
             stdin=self.trace.stdout if self.trace else subprocess.DEVNULL, stdout=open(self.out / "bench.json", "w"), stderr=open(self.out / "bench.log", "w"))
         time.sleep(self.zero + 2 - time.time())
-        for member in self.members:
+        for member in self.members + self.followers:
             member.start()
         if args.careless:
             self.careless = CarelessMember(self, args.seed, args.gateways + args.http, args.institutions)
             self.careless.start()
+        if self.house:
+            self.house.start()
         return True
+
+    def add_gateways(self, number, first_port, *flags):
+        for twin in range(args.twins):
+            port = first_port + TWIN_PORTS * twin
+            (home := self.out / f"gateway{number}{'+' * twin}").mkdir()
+            for name in "genesis", "cluster.toml", "keys":
+                (home / name).symlink_to(self.dir / name)
+            unit = Unit(home.name, "gateway", None, f"127.0.1.{port - 8469}", ["keelhold", "gateway", "--dir", str(home),
+                        "--gateway", str(number), "--timeout", "2", "--listen", f"127.0.0.1:{port}", *flags], self.out / "gateways.log")
+            if first_port == 8471:
+                unit.command += self.use_tls(port)
+            if args.power_cuts:
+                unit.move_to_own_file_system(home)
+            self.units.append(unit)
+
+    def serve_new_member(self, book, home):
+        self.add_gateways(book, port := 8470 + args.http + book - self.gateways, "--key", str(home / "key"))
+        return lambda index: Member(book, port, index)
 
     def use_tls(self, port):
         certificate, key, token = (str(self.out / name) for name in ("tls.pem", "tls.key", "token"))
         Path(token).write_text(self.token)
-        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", key, "-out", certificate,
-                        "-subj", "/CN=gateway", "-addext", "subjectAltName=IP:127.0.0.1"], check=True, capture_output=True)
+        if not self.tls_at:
+            subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", key, "-out", certificate,
+                            "-subj", "/CN=gateway", "-addext", "subjectAltName=IP:127.0.0.1"], check=True, capture_output=True)
         self.tls_at[port] = ssl.create_default_context(cafile=certificate)
         return ["--tls-cert", certificate, "--tls-key", key, "--token-file", token]
 
@@ -698,6 +734,29 @@ class Run:
         others = self.chance.sample([s for s in self.seats if s not in seats], min(self.chance.randint(1, self.f + 1), args.replicas - len(seats)))
         return f"from {others}, {self.sever(self.hosts(seats), self.hosts(others))}"
 
+    def loss(self, _):
+        addresses = lambda seats: "{ " + ", ".join(u.address for u in self.hosts(seats)) + " }"
+        self.filter(*(f"ip saddr {addresses([seat])} ip daddr {addresses(set(self.seats) - {seat})} numgen random mod 100 < 1 drop" for seat in self.seats))
+
+    def culprit(self, seats):
+        """The replicas are paused for nine tenths of the time, until `status` names them. Needs a long --period, and a machine that starves no others."""
+        def stutter():
+            while not is_over.wait(0.05):
+                replicas = [p for u in self.hosts(seats, "replica hosts") for p in u.family() if p.role() == "replica"]
+                for number, seconds in (signal.SIGSTOP, 0.45), (signal.SIGCONT, 0):
+                    for process in replicas:
+                        process.signal(number)
+                    time.sleep(seconds)
+        is_over, began, named = threading.Event(), time.monotonic(), set()
+        self.undo.callback(is_over.set)
+        threading.Thread(target=stutter, daemon=True).start()
+        while not named >= set(seats) and time.monotonic() < began + 15:
+            named |= {seat["seat"] for seat in self.status().get("seats", []) for alarm in seat["alarms"] if alarm["name"] == "replica_starved"}
+            time.sleep(0.3)
+        if named != set(seats):
+            self.broke("culprit", f"seats {seats} were starved, and {sorted(named)} were named")
+        return f"named after {time.monotonic() - began:.1f} s"
+
     def rebuild(self, seats):
         for seat in seats:
             threading.Thread(target=self.keelhold, args=("rebuild", "--seat", seat), daemon=True).start()
@@ -713,6 +772,24 @@ class Run:
             how = self.sever(units, self.hosts(self.seats))
         return how
 
+    def empty_gateway(self, _):
+        self.take_down(units := [u for u in self.units if u.kind == "gateway" and self.chance.random() < 0.6])
+        for unit in units:
+            shutil.rmtree(self.out / unit.name / "gateways", ignore_errors=True)
+        return str([unit.name for unit in units])
+
+    def damage_keys(self, _):
+        """A gateway writes its first key file after a minute, and depends on it only once 2^18 calls have turned the ledger's ring."""
+        units = [u for u in self.units if u.kind == "gateway" and not u.held and cache_files(self.out / u.name / "gateways")]
+        if restarts := self.draw("keys", [True, False]):
+            subprocess.run(["sync", "--file-system", self.out, *(self.out / u.name for u in units)], check=True)
+            self.take_down(units)
+        for file in [file for u in units for file in cache_files(self.out / u.name / "gateways")]:
+            with suppress(OSError, IndexError):  # it may have been merged away
+                flip_bits(file, self.chance)
+                self.counts["key files damaged"] += 1
+        return "and restarted" if restarts else "in use"
+
     def disks(self, units):
         """A vault host's are the folders of its store."""
         stores = {f"hosts/{u.name}/store" if args.power_cuts else f"stores/seat{u.seat}" for u in units if u.kind == "vault"}
@@ -723,7 +800,7 @@ class Run:
         """Only for the suspects. Their hosts go down, and come back with empty, old or damaged disks."""
         harm = self.draw("harm", ["empty", "old", "old", "damage", "truncate", "lose a file", "empty in use", "damage in use"])
         units = self.hosts(seats, part := self.draw("spoil", ["seat", "agents", "replica hosts", "replica hosts", "vault hosts"]))
-        old = self.out / "old"
+        old = self.out / "spoiled"
         if harm == "old":
             for disk in self.disks(units):
                 with suppress(OSError):
@@ -908,6 +985,24 @@ class Run:
         self.serves_again()
         return f"and {[u.name for u in dead]} stay down after a time while all seats are down"
 
+    def reused_logs(self, _):
+        """Everything loses power while a quorum of seats write their logs over dropped files. Needs a long --period."""
+        dropped, seats, deadline = set(), set(), time.monotonic() + args.patience
+        while len(seats) <= 2 * self.f and time.monotonic() < deadline and time.time() < self.zero + args.seconds - args.calm:
+            time.sleep(0.2)
+            seats = set()
+            for disk in self.replica_disks(self.seats):
+                with suppress(OSError):
+                    dropped.add((disk, (disk / "dropped-log.partial").stat().st_ino))
+                with suppress(OSError, ValueError):
+                    if (disk, max(disk.glob("log-*")).stat().st_ino) in dropped:
+                        seats.add(self.owners([disk])[0].seat)
+        time.sleep(self.draw("after the reuse", [0, 0.5, 3]))
+        self.take_down(self.hosts(self.seats))
+        self.expect_silence(self.seats)
+        self.counts["reused logs cut"] += len(seats)
+        return f"reused logs in {sorted(seats)}, while all seats are down"
+
     def harm_witnesses(self, units, deck):
         how = self.draw(deck, ["kill", "pause", "pause", "cut off", "deaf"])
         found = [p for u in units for p in u.family() if "\0witness\0" in read(f"/proc/{p.pid}/cmdline")]
@@ -1008,7 +1103,7 @@ class Run:
         return f"{args.payroll} files at gateway {args.gateways + i}"
 
     def doors(self, seats):
-        kind = self.draw("door attack", ["silent", "censor", "equivocate", "starve", "lie", "mint", "slow-door", "flood", "garbage", "retired-keys"])
+        kind = self.draw("door attack", ["silent", "censor", "equivocate", "starve", "lie", "mint", "slow-door", "flood-carefully", "garbage", "retired-keys"])
         for seat in seats[:args.replicas - 1]:
             subprocess.run(["timeout", "5", "keelhold", "attack", "--dir", self.dir, "--seat", str(seat), "--only-doors", kind], capture_output=True)
         return kind
@@ -1135,6 +1230,15 @@ class Run:
                 self.broke("unanswered", f"member {member.name} has waited since {member.waiting_since}")
         if self.careless:
             self.careless.join(max(0, deadline - time.monotonic()))
+        if self.house:
+            self.house.join(deadline)
+        for follower in (followers := self.followers + (self.house.followers if self.house else [])):
+            follower.last_round = True
+        deadline = time.monotonic() + 60
+        for follower in followers:
+            follower.join(max(0, deadline - time.monotonic()))
+            if follower.is_alive():
+                self.broke("unanswered", f"the follower of member {follower.member} waits for {follower.caller.asking}")
         self.abandoned = True
         if self.careless:
             self.careless.join(30)
@@ -1142,7 +1246,7 @@ class Run:
         if args.hostile != "roam" and set(result["evidence"]) - set(self.ever_hostile):
             self.broke("an honest seat voted twice", str(result["evidence"]))
         journal, record = self.out / "journal", self.out / "bench.record"
-        if (audit := self.keelhold("audit", "--export", journal)).returncode:
+        if (audit := self.export(journal)).returncode:
             self.broke("audit", audit.stderr[-400:])
         if self.broken and args.linger:
             self.say("lingers")
@@ -1165,9 +1269,13 @@ class Run:
             self.broke("the driver", "no stranger ever got a session, so stranger.cjs no longer speaks the handshake")
         header = (f"# keelhold-trace v1 accounts={args.accounts} gateways={self.gateways} "
                   f"institutions={args.institutions} opening_balance=500000 {open(record).readline().split()[-1]}\n")
-        text = lambda slack: "".join(",".join(map(str, (max(r[0] - slack, 0), max(r[0] - slack, 0), "" if r[1] is None else r[1] + slack, *r[2:]))) + "\n" for r in rows)
+        text = lambda slack, rows=rows: "".join(",".join(map(str, (max(r[0] - slack, 0), max(r[0] - slack, 0), "" if r[1] is None else r[1] + slack, *r[2:]))) + "\n" for r in rows)
         (self.out / "http.record").write_text(header + text(0))
-        checks = [["keelhold-check", *["--whole-journal"] * ("--history" not in args.up), "--journal", journal, record, self.out / "http.record"]]
+        checks = [["keelhold-check", *["--whole-journal"] * ("--history" not in args.up), "--journal", self.out / "detailed", record, self.out / "http.record"]]
+        if self.house and not audit.returncode:
+            traded, result["clearing"] = self.house.judge(self.out / "detailed", rows)
+            (self.out / "clearing.record").write_text(header + text(0, traded))
+            checks[0].append(self.out / "clearing.record")
         if args.judge and "--history" not in args.up:
             with open(self.out / "merged.record", "w") as merged, open(record) as source:
                 next(source)
@@ -1182,15 +1290,41 @@ class Run:
         if not audit.returncode:
             lines = {line for member in self.members for line in member.lines}
             with open(journal) as entries:
-                lines.difference_update(entry.rstrip() for entry in entries)
+                for entry in map(str.rstrip, entries):
+                    position, _, _, rest = entry.split(",", 3)
+                    lines -= {entry, f"{position},,,{rest}"}
             if lines:
                 self.broke("wrong statement line", str(sorted(lines)[:3]))
+            result["feeds"] = self.judge_feeds(journal, record, rows)
         result |= self.waits(record)
+        if args.surge:
+            retries = [row for row in rows if row[3] == "resend" and row[0] // 10**6 in SURGE_S[1:]]
+            result["retries in the surge, longest wait"] = len(retries), max((row[1] - row[0] for row in retries), default=0) / 1e6
+            if not any(row[1] // 10**6 in SURGE_S for row in retries):
+                self.broke("stall", "no retry was answered while the surge lasted")
         for seat in self.seats:
             for line in read(self.out / f"seat{seat}.log").splitlines() if args.hostile != "roam" and seat not in self.ever_hostile else []:
                 if re.search(r"invariant|killed by signal (?!9\b)|terminate called|Assertion", line):
                     self.broke("crash", line[:400])
         return result | {"http rows": len(rows), "http": sum((m.counts for m in self.members), collections.Counter())}
+
+    def export(self, journal):
+        """`detailed` gets every entry, and `journal` the transfers of the first members."""
+        with ThreadPoolExecutor() as pool:
+            audits = list(pool.map(lambda flags: self.keelhold("audit", "--export", *flags), [[self.out / "detailed", "--detailed"], [self.out / "transfers"]]))
+        if not (worst := max(audits, key=lambda audit: abs(audit.returncode))).returncode:
+            with open(self.out / "transfers") as lines, open(journal, "w") as kept:
+                kept.writelines(line for line in lines if int(line.split(",", 2)[1]) < self.gateways)
+            (self.out / "transfers").unlink()
+        return worst
+
+    def judge_feeds(self, journal, record, http_rows):
+        followed = {event["position"] for follower in self.followers for event in follower.events}
+        answered = {row[9]: row[1] for row in http_rows if row[3] == "transfer" and row[1]}
+        with open(record) as lines:
+            next(lines)
+            answered |= {row[10]: int(row[2]) + CLOCK_SLACK_US for line in lines if (row := line.split(","))[4] == "transfer" and row[10] in followed}
+        return sum((follower.judge(journal, args.institutions, answered) for follower in self.followers), collections.Counter())
 
     def waits(self, record):
         """The longest that a row of bench waited while at most f seats were hit, and after the last fault that hit more."""
@@ -1202,7 +1336,8 @@ class Run:
                 due, sent, done, _, op, _ = row.split(",", 5)
                 if done and op != "resend" and any(a + CLOCK_SLACK_US < int(sent) and int(done) < b - CLOCK_SLACK_US for a, b in self.silences):
                     self.broke("answered without a quorum", row.strip())
-                if done and (wait := int(done) - int(due)) > longest_served and not any(a < int(done) and int(due) < b for a, b in self.excuses):
+                counted_from = SURGE_CLEARS_S * 1e6 if args.surge and SURGE_S.start <= int(due) / 1e6 < SURGE_CLEARS_S else int(due)
+                if done and (wait := int(done) - counted_from) > longest_served and not any(a < int(done) and int(due) < b for a, b in self.excuses):
                     longest_served, slowest = wait, row[:90].strip()
                 if done and (done := int(done)) - (due := int(due)) > 3e6:
                     since = max([due] + [min(b, done) for a, b in stops if a < done])
@@ -1248,6 +1383,6 @@ if __name__ == "__main__":
             subprocess.run(["umount", "-l", unit.home])
             unit.image.unlink()
         shutil.rmtree(run.dir)
-        for file in *run.out.glob("*.record"), run.out / "journal":
+        for file in *run.out.glob("*.record"), run.out / "journal", run.out / "detailed":
             file.unlink()
     sys.exit(bool(run.broken))

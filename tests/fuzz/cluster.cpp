@@ -144,9 +144,9 @@ class Callers : public Foe<ToDoor> {
 
  private:
   void sign(GatewayRequest& request) {
-    request.order.gateway ^= 1;
-    request.order.key = key_.public_key();
-    request.signature = world_.stage.cluster().sign(key_, digest_of(request.order));
+    request.command.gateway ^= 1;
+    request.command.key = key_.public_key();
+    request.signature = world_.stage.cluster().sign(key_, digest_of(request.command));
   }
 
   World& world_;
@@ -188,7 +188,7 @@ void stir(World& world, Action action, u8 argument) {
     member.pay(std::vector(argument % 40U + 1, Payment{.debit = 0, .credit = 1, .amount = 1}));
   } else if (action == read) {
     member.read(0, argument);
-    if (!member.transfers().empty() && !member.is_saving()) member.look_up(member.transfers().front().id);
+    if (!member.answered_calls().empty()) member.ask_again(member.answered_calls().front());
   } else if (action == rebuild) {
     seat.warden_runtime()->post(0us, [&seat] { seat.warden()->rebuild_now(); });
   } else if (seat.is_voting()) {
@@ -244,7 +244,7 @@ template <class Hostile>
 void run(ByteView input) {
   World world(1, plan(), verbosity_from_environment());
   const auto is_up = [&] {
-    return world.members[0]->gateway()->is_started() &&
+    return world.members[0]->is_started() &&
            std::ranges::all_of(world.seats, [](const auto& seat) { return seat->is_voting(); });
   };
   KEELHOLD_ASSERT(world.stage.run_until(is_up, answer_limit));

@@ -138,9 +138,9 @@ struct StateAndBlock {
   std::vector<Request> requests;
 };
 
-void execute(StateMachine& state, const std::vector<Request>& requests) {
+Execution execute(StateMachine& state, const std::vector<Request>& requests) {
   const Block block{state.chain().terms.epoch, state.height() + 1, start_of_time};
-  state.execute(block, {make_batch({}, requests)});
+  return state.execute(block, {make_batch({}, requests)});
 }
 
 // Requests that are replayed from a log are not authenticated again.
@@ -150,16 +150,21 @@ void run_state(ByteView input) {
   auto state = StateMachine::restore(cluster(), given->pages);
   if (!state) return;
   KEELHOLD_ASSERT(encode(state->snapshot()) == encode(given->pages));
-  execute(*state, given->requests);
+  // A replica halts in the middle of such a block, and never uses that state.
+  if (execute(*state, given->requests).needs_later_release) return;
   static_cast<void>(state->snapshot());
 }
 
 std::vector<Bytes> state_examples() {
   TestCluster signer(plan().shape);
   auto state = StateMachine::restore(cluster(), HonestSeat().contents().pages);
-  std::vector<Request> requests{signer.request(0, {Transfer{5, 0, 1, 7}, ReadAccount{0}, ReadNextId{}}, 3)};
-  for (const OperatorAction& action : specimens<OperatorAction>()) {
-    requests.emplace_back(signer.request(OperatorOrder{requests.size(), action}));
+  std::vector<Request> requests{signer.request(0, {MakeTransfer{0, 1, 7}, PlaceHold{{0, 1, 7}, 1}}),
+                                signer.read_request(0, specimens<LedgerRead>()),
+                                signer.request(stop_command(SuspendMember{1})),
+                                signer.clerk_request(CloseWindow{1})};
+  u64 serial = 0;
+  for (const NumberedAction& action : specimens<NumberedAction>()) {
+    requests.emplace_back(signer.request(numbered_command(++serial, action)));
   }
   requests.emplace_back(signer.request(HandoverOrder{1, {1}, {2}}));
   const Bytes first = encode(StateAndBlock{state->snapshot(), requests});
@@ -299,25 +304,32 @@ std::vector<Bytes> offer_examples() {
 void run_journal(ByteView input) {
   const Opening& opening = cluster().genesis().opening;
   Replay replay(opening);
-  NetPositions positions(opening, {});
-  codec::Reader reader(input);
-  for (JournalEntry entry; reader.read(entry);) {
-    if (!replay.apply(entry)) return;
-    positions.add(replay.position() - 1, entry);
+  NetPositions positions({});
+  while (const auto length = entry_length(input)) {
+    const auto entry = replay.apply(std::exchange(input, input.subspan(*length)).first(*length));
+    if (!entry) return;
+    positions.add(replay.position() - 1, *entry);
   }
-  KEELHOLD_ASSERT(replay.count_money().has_value());
+  // It may end within a call, or use a key twice. But no entry that passed may lose or make money.
+  const Expected<> end = replay.check_end();
+  KEELHOLD_ASSERT(end || end.error().message.find("add up") == std::string::npos);
 }
 
 std::vector<Bytes> journal_examples() {
   TestCluster signer(plan().shape);
   Ledger ledger = Ledger::open(cluster(), keys().gateway_keys());
-  ledger.execute(signer.request(0, {Transfer{5, 0, 1, 7}, Transfer{3, 1, 0, 7}}, 3).order, start_of_time);
+  ClearingLedger& clearing = ledger.clearing();
+  clearing.begin_block(start_of_time, start_of_time, {});
+  const CommandBody body{{signer.call(0, {MakeTransfer{0, 1, 7}, PlaceHold{{0, 1, 7}, 1}, CaptureHold{1}})}};
+  GatewayResult result;
+  clearing.execute(signer.body_request(0, body).command, &body, {}, result);
   u64 serial = 0;
-  for (const OperatorAction& action : specimens<OperatorAction>()) {
-    ledger.execute(OperatorOrder{++serial, action}, start_of_time);
+  for (const NumberedAction& action : specimens<NumberedAction>()) {
+    clearing.execute(numbered_command(++serial, action));
   }
+  ledger.append_written();
   const ByteView entries = ledger.journal().tail_entries();
-  return {{entries.begin(), entries.end()}};
+  return {{entries.begin(), entries.end()}, encode(JournalEntry{.id = 1, .credit = 1, .amount = 7})};
 }
 
 // The first byte says whether the rest is the whole file, or the state that is to be saved in it.

@@ -19,6 +19,8 @@ void fill(T& value, fakes::Random& random) {
   } else if constexpr (codec::is_a<T, std::vector> || std::is_same_v<T, std::string>) {
     value.resize(random.between(1, 2));
     for (auto& element : value) fill(element, random);
+  } else if constexpr (std::is_same_v<T, IpAddress>) {
+    value = static_cast<u32>(random.below(3));
   } else if constexpr (std::is_same_v<T, Batch>) {
     BatchHeader header;
     std::vector<Request> requests;

@@ -12,7 +12,9 @@
 #include "fakes/test_cluster.hpp"
 #include "fuzz/specimens.hpp"
 #include "fuzz/targets.hpp"
+#include "gateway/call_requests.hpp"
 #include "gateway/requests.hpp"
+#include "gateway/transfer_name.hpp"
 #include "host/config.hpp"
 #include "http/target.hpp"
 #include "os/cluster_files.hpp"
@@ -118,8 +120,9 @@ void run_motion(ByteView input) {
 std::vector<Bytes> motion_examples() {
   std::vector<Matter> matters{Founding{{"accounts = 1\n"}, {1, {{"alder"}}}},
                               specimens<WardenList>().front()};
-  for (const OperatorAction& action : specimens<OperatorAction>())
-    matters.emplace_back(OperatorOrder{1, action});
+  for (const NumberedAction& action : specimens<NumberedAction>())
+    matters.emplace_back(NumberedMotion{1, action});
+  for (const StopAction& action : specimens<StopAction>()) matters.emplace_back(StopMotion{action});
   std::vector<Bytes> all;
   for (const Matter& matter : matters) all.push_back(encode(Motion{keys().cluster().genesis(), matter}));
   return all;
@@ -136,8 +139,10 @@ void run_http_api(ByteView input) {
   static_cast<void>(check_understood(request, {}));
   static_cast<void>(read_statement_page(request));
   static_cast<void>(read_transfer(request));
+  static_cast<void>(read_cancellation(request));
+  static_cast<void>(read_events_query(request));
   if (const auto batch = read_batch(request))
-    KEELHOLD_ASSERT(batch->payments.size() <= most_transfers_in_batch);
+    KEELHOLD_ASSERT(batch->operations.size() <= limits::operations_per_call);
 }
 
 std::vector<Bytes> http_api_examples() {

@@ -193,6 +193,9 @@ class OwnBooks {
     } else if (entry.type() == EntryType::window_closed) {
       REQUIRE(nets_ == 0);
       ++window_;
+    } else if (const auto* lifted = std::get_if<tail::Resumption>(&entry.tail);
+               lifted != nullptr && lifted->suspension == no_position) {
+      REQUIRE(!member.is_suspended);
     } else if (entry.type() == EntryType::suspension || entry.type() == EntryType::resumption) {
       member.is_suspended = !member.is_suspended;
       REQUIRE(member.is_suspended == (entry.type() == EntryType::suspension));

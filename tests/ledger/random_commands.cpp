@@ -106,7 +106,11 @@ NumberedAction RandomCommands::numbered_action() {
     const auto books = test_.state().books().size();
     const MemberId owner =
         number < books ? test_.state().members()[test_.state().books()[number].member].id : target;
-    return AdmitGateway{number, random_.percent(90) ? owner : target, random_.bytes<32>()};
+    const Position stop = number < books ? test_.state().books()[number].last_stop : no_position;
+    // Two in twenty name another stop, or none.
+    const Position other = draw == 30 ? no_position : stop + 1;
+    return admission_after(draw < 32 ? other : stop,
+                           {number, random_.percent(90) ? owner : target, random_.bytes<32>()});
   }
   if (draw < 62) return FundAccount{account(), amount()};
   if (draw < 70) return DefundAccount{account(), amount()};

@@ -14,7 +14,7 @@ class Attacks : public Scenario {
     std::optional<Seat> door;
     for (Seat seat = 0; seat < 4; ++seat) {
       door_of(seat).hooks.from_caller = [&, seat](const ToDoor& message) {
-        if (!door && transfer_in(message) != nullptr) door = seat;
+        if (!door && !calls_in(message).empty()) door = seat;
         return true;
       };
     }
@@ -24,17 +24,20 @@ class Attacks : public Scenario {
     return door.value();
   }
 
-  static const Transfer* transfer_in(const ToDoor& message) {
-    const auto* submit = std::get_if<Submit>(&message);
-    const auto* request = submit != nullptr ? std::get_if<GatewayRequest>(&submit->request) : nullptr;
-    return request != nullptr ? std::get_if<Transfer>(&request->order.operations.back()) : nullptr;
+  GatewayResult read_as_other_gateway(Seat door, std::vector<LedgerRead> reads) {
+    return ask_as_other_gateway(door, {.reads = std::move(reads)});
   }
 
-  Result ask_as_other_gateway(Seat door, std::vector<Operation> operations, TransferId floor = 1) {
-    const Request request = stage().keys.request(other_gateway, std::move(operations), floor);
+  CallResult pay_as_other_gateway(Seat door) {
+    return ask_as_other_gateway(door, {{stage().keys.call(other_gateway, {MakeTransfer{1, 0, 1}})}})
+        .calls.at(0);
+  }
+
+  GatewayResult ask_as_other_gateway(Seat door, const CommandBody& body) {
+    const Request request = stage().keys.body_request(other_gateway, body);
     submit(door, TestCluster::gateway_key(other_gateway), request);
     EXPECT_TRUE(eventually([&] { return result_of(request).has_value(); }));
-    return result_of(request).value();
+    return std::get<GatewayResult>(result_of(request).value().body);
   }
 };
 

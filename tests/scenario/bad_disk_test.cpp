@@ -1,5 +1,7 @@
 // Disks that are old, unreadable or damaged, in more than f seats.
 
+#include <numeric>
+
 #include "base/mirrored_file.hpp"
 #include "scenario/scenario.hpp"
 #include "storage/numbered_files.hpp"
@@ -60,8 +62,9 @@ class BadDisks : public Scenario {
   }
 
   void flip_piece(Seat seat, std::size_t piece) {
+    const auto file = CheckpointFile::open(disk(seat), Height{}).value();
     disk(seat).flip_bit(files_of(seat, checkpoint_prefix).back(),
-                        8 * (piece * piece_bytes + piece_bytes / 2));
+                        8 * std::midpoint(file.offset_of(piece), file.offset_of(piece + 1)));
   }
 
   void flip_checkpoint(Seat seat) { disk(seat).flip_bit(files_of(seat, checkpoint_prefix).back(), 8 * 50); }

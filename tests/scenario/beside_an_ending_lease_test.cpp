@@ -1,7 +1,6 @@
 // An honest seat gets no successor, so its lease runs out. Meanwhile a hostile follower must neither stall
 // payments nor depose honest leaders.
 
-#include "fakes/known_bug.hpp"
 #include "scenario/longest_delay.hpp"
 #include "scenario/scenario.hpp"
 
@@ -69,8 +68,8 @@ class BesideAnEndingLease : public Scenario {
   void open_a_run() {
     Process& process = replica(hostile_);
     const Tip missing{{hostile_}, {process.lease().terms.number, ++attempt_}, 1};
-    const SharedBatch batch =
-        make_batch(header_after(report(witness_).epoch, missing), {stage().keys.request(1, {ReadNextId{}})});
+    const SharedBatch batch = make_batch(header_after(report(witness_).epoch, missing),
+                                         {stage().keys.read_request(1, {ReadMember{}})});
     process.node().send(process.node().peers(), OrderingMessage(batch));
   }
 
@@ -82,15 +81,14 @@ class BesideAnEndingLease : public Scenario {
     });
     Process& process = replica(hostile_);
     const Tip opening{{hostile_}, {process.lease().terms.number, ++attempt_}};
-    const SharedBatch batch =
-        make_batch(header_after(report(witness_).epoch, opening), {stage().keys.request(1, {ReadNextId{}})});
+    const SharedBatch batch = make_batch(header_after(report(witness_).epoch, opening),
+                                         {stage().keys.read_request(1, {ReadMember{}})});
     for (const PeerId peer : process.node().peers()) {
       const Seat seat = process.node().peer(peer)->lease().terms.seat;
       if (seat == witness_ || seat == overdue) process.node().send_to(peer, OrderingMessage(batch));
     }
     LaneAck& ack = listed_for_the_witness_.emplace_back(LaneAck{opening.lane, opening.run, 1});
     ack.digests.push_back(batch->tip().digest);
-    ack.certified = 1;
   }
 
   Seat witness_ = 0;  // an honest follower
@@ -141,7 +139,6 @@ TEST_F(BesideAnEndingLease, NorWithRunsThatItOnlyOpens) {
 TEST_F(BesideAnEndingLease, NorWithABatchThatOnlyItsOwnEndingLeaseCertifies) {
   stage().run_for(6s);
   certify_a_batch_only_for_the_witness();
-  const KnownBug known("S35");
   expect_payments_under_one_leader();
 }
 

@@ -127,7 +127,8 @@ TEST_F(BorderlineLeases, ALeaderDoesNotAnswerForACertificateThatHasEndedByItsClo
   });
   speak_under_leases_of(nearly_over, {1, 2});
   drop([](Seat from, Seat, const PeerMessage& message) { return from == thief && is<Reminder>(message); });
-  submit(thief, TestCluster::gateway_key(other_gateway), stage().keys.request(other_gateway, {ReadNextId{}}));
+  submit(thief, TestCluster::gateway_key(other_gateway),
+         stage().keys.read_request(other_gateway, {ReadMember{}}));
   stage().run_for(1s);
   EXPECT_EQ(report(1).view, View{});
 }
@@ -186,7 +187,7 @@ class HonestLeasesThatEnd : public BorderlineLeases {
     drop([](Seat from, Seat, const PeerMessage& message) { return from == 3 && is<Reminder>(message); });
     stage().run_for(500ms);
     for (AccountId account = 0; account < 5; ++account) {
-      const Request read = stage().keys.request(other_gateway, {ReadAccount{account}});
+      const Request read = stage().keys.read_request(other_gateway, {ReadBalance{account}});
       submit(door, TestCluster::gateway_key(other_gateway), read);
       ASSERT_TRUE(eventually([&] { return result_of(read).has_value(); }, longest_wait));
     }
@@ -212,7 +213,8 @@ TEST_F(BorderlineLeases, ALeaderIsNotTalkedIntoQuotingOneByABatchThatNeedsIt) {
   });
   speak_under_leases_of(nearly_over, {0});
   drop([](Seat from, Seat, const PeerMessage& message) { return from == thief && is<Reminder>(message); });
-  submit(thief, TestCluster::gateway_key(other_gateway), stage().keys.request(other_gateway, {ReadNextId{}}));
+  submit(thief, TestCluster::gateway_key(other_gateway),
+         stage().keys.read_request(other_gateway, {ReadMember{}}));
   stage().run_for(1s);
   expect_payments_without_a_view_change();
 }

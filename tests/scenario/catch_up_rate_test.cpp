@@ -65,8 +65,7 @@ class CatchUpRates : public Scenario {
     terms.slot = end.lane.slot;
     terms.number = end.run.lease;
     const Lease lease = grant_lease(stage().cluster(), TestCluster::warden_key(terms.seat), terms);
-    if (requests_.empty())
-      requests_.assign(4, stage().keys.request(stranger, std::vector<Operation>(1024, Transfer{})));
+    if (requests_.empty()) requests_.assign(4, idle_transfers(stage().keys, stranger, 1024));
     const SharedBatch batch = make_batch(header_after(Epoch{}, end), requests_);
     end = batch->tip();
     bytes_ += batch->bytes();

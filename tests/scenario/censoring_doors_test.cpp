@@ -31,15 +31,12 @@ TEST_P(CensoringDoors, AStallOfAllSeatsBuysThemNoTime) {
   Plan plan = calm_plan({.seats = seats, .opening = opening, .door_hosts = 2}, 16min);
   plan.wardens.doors = 1;
   prepare(plan);
-  ASSERT_TRUE(eventually([&] { return member().gateway()->is_started(); }));
+  ASSERT_TRUE(eventually([&] { return member().is_started(); }));
   stage().run_for(10s);  // until it has its favourite seats, whichever opened first
   const auto favourites = preferred_seats(stage().cluster(), TestCluster::gateway_key(0).public_key());
   int dropped = 0;
   const auto censor = [&](const ToDoor& message) {
-    const auto* submit = std::get_if<Submit>(&message);
-    const auto* request = submit != nullptr ? std::get_if<GatewayRequest>(&submit->request) : nullptr;
-    const bool is_payment =
-        request != nullptr && std::holds_alternative<Transfer>(request->order.operations.back());
+    const bool is_payment = !calls_in(message).empty();
     dropped += is_payment ? 1 : 0;
     return !is_payment;
   };

@@ -6,6 +6,7 @@
 #include "protocol/limits.hpp"
 #include "protocol/tags.hpp"
 #include "scenario/scenario.hpp"
+#include "sim/agreed_time.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -78,7 +79,7 @@ class ChokedLinksOfTheLeader : public ChokedLinks {
     u64 reads = 0;
     const Duration wait = usual_wait(1, 6s, [&] {
       ++reads;
-      submit(reads % 4, TestCluster::gateway_key(1), stage().keys.request(1, {ReadAccount{reads}}));
+      submit(reads % 4, TestCluster::gateway_key(1), stage().keys.read_request(1, {ReadBalance{reads}}));
       stage().run_for(2ms);
     });
     EXPECT_LT(in_seconds(wait), 0.03);
@@ -137,11 +138,11 @@ class ChokedLinksOfAFollower : public ChokedLinks {
     stage().run_for(300ms);
     top_ = executed_[1] = executed_[2] = report(1).executed;
     end_ = {{0}, {leader_->lease().terms.number, 1000}};
-    request_ = stage().keys.request(1, {ReadNextId{}});
+    request_ = stage().keys.read_request(1, {ReadMember{}});
     for (Seat seat = 0; seat < 4; ++seat) {
       const PublicKey key = replica(seat).identity().key.public_key();
       const auto tag_key = derive_tag_key(stage().cluster(), TestCluster::gateway_key(1), key);
-      request_.tags.push_back(tag_of(tag_key.value(), digest_of(request_.order)));
+      request_.tags.push_back(tag_of(tag_key.value(), digest_of(request_.command)));
     }
     usual_wait(1, 10s, [&] {
       if (stage().now() >= beat_at_) on_beat();

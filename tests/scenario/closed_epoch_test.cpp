@@ -8,6 +8,7 @@
 #include "consensus/cut.hpp"
 #include "consensus/view_change.hpp"
 #include "scenario/moving_attacker.hpp"
+#include "sim/agreed_time.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -48,6 +49,10 @@ class MovingRivals : public MovingAttacker {
   void pay_twice() {
     pay_all_of_account_zero(early_payer, 1);
     ASSERT_TRUE(until([&] { return has_verdict(early_payer); }, 1s));
+    // Their periodic reads would make a block in the next epoch, and the witness would then leave this one.
+    for (const auto& gateway : world().members) {
+      if (gateway->id() != late_payer) gateway->crash();
+    }
     overheard.clear();
     pay_all_of_account_zero(late_payer, 3);
     ASSERT_TRUE(until([&] { return report(1).journal_size == 2; }, 1s));
@@ -129,8 +134,10 @@ class MovingRivals : public MovingAttacker {
   void expect_one_payment() {
     until([&] { return has_verdict(late_payer); }, 5s);
     Amount paid = 0;
-    for (const SeenVerdict& seen : world().record.verdicts)
-      paid += seen.outcome == Outcome::ok ? seen.transfer.amount : 0;
+    for (const SeenAnswer& seen : world().record.answers) {
+      if (seen.answer.result.verdict == Verdict::ok)
+        paid += std::get<MakeTransfer>(seen.contents.operations.at(0)).amount;
+    }
     EXPECT_EQ(paid, 1000U) << "account 0 held 1000";
   }
 

@@ -41,7 +41,7 @@ class SoakCrowdedSeats : public Scenario {
       };
     }
     // A read of the ledger needs no signature, so a door can make up any number.
-    const std::vector<Request> made_up(imitated / 100, OperatorRequest{{0, RevokeGateway{}}});
+    const std::vector<Request> made_up(imitated / 100, ledger_read({}));
 
     const auto& members = world().members;
     fakes::Random random(1);

@@ -29,7 +29,7 @@ class DistantSeats : public Scenario {
   void read_for(Duration length) {
     for (const Time end = stage().now() + length; stage().now() < end; stage().run_for(5ms)) {
       ++reads_;
-      submit(reads_ % 2, TestCluster::gateway_key(1), stage().keys.request(1, {ReadAccount{reads_}}));
+      submit(reads_ % 2, TestCluster::gateway_key(1), stage().keys.read_request(1, {ReadBalance{reads_}}));
     }
   }
 

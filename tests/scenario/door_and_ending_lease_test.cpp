@@ -59,7 +59,7 @@ class DoorAndEndingLease : public Scenario {
     const LeaseTerms& terms = door_->lease().terms;
     const SharedBatch batch =
         make_batch(header_after(report(host).epoch, {{host, terms.slot}, {terms.number, 1000}}),
-                   {stage().keys.request(1, {ReadNextId{}})});
+                   {stage().keys.read_request(1, {ReadMember{}})});
     for (const PeerId peer : door_->node().peers()) {
       if (door_->node().peer(peer)->lease().terms.seat != left_out)
         door_->node().send_to(peer, OrderingMessage(batch));
@@ -174,13 +174,6 @@ class OverdueRebuilds : public Scenario {
     process.hooks.from_peer = [=, this](PeerId, PeerMessage& message) {
       const auto* summary = as<SharedSummary>(message);
       if (!faulty_seat_leads) return true;
-      if (summary != nullptr && ignores_vouchers && (*summary)->endorsement.seat() != 3) {
-        Summary plain = (*summary)->summary;
-        for (LaneAck& ack : plain.lanes) ack.certified = 0;
-        const Identity& author = replica((*summary)->endorsement.seat()).identity();
-        message = OrderingMessage(std::make_shared<const SignedSummary>(
-            plain, author.endorse(stage().cluster(), digest_of(plain))));
-      }
       if (summary != nullptr && (*summary)->endorsement.seat() == 3) {
         Summary emptied = (*summary)->summary;
         emptied.lanes.clear();
@@ -198,8 +191,6 @@ class OverdueRebuilds : public Scenario {
     }
     return longest;
   }
-
-  bool ignores_vouchers = false;
 };
 
 TEST_F(OverdueRebuilds, AFaultyFollowerDoesNotStallTheDoors) {
@@ -209,11 +200,6 @@ TEST_F(OverdueRebuilds, AFaultyFollowerDoesNotStallTheDoors) {
 TEST_F(OverdueRebuilds, NorDoesAFaultyLeader) {
   const Duration wait = longest_wait(true);
   EXPECT_LT(in_seconds(wait), in_seconds(longest_delay(1)));
-}
-
-TEST_F(OverdueRebuilds, NorOneThatIgnoresWhatOthersHaveSeenCertified) {
-  ignores_vouchers = true;
-  EXPECT_LT(in_seconds(longest_wait(true)), in_seconds(longest_delay(1)));
 }
 
 }  // namespace

@@ -8,13 +8,15 @@
 namespace keelhold::sim {
 namespace {
 
-TEST_F(Attacks, ADoorWithholdsOneIdAndForwardsLaterOnes) {
+TEST_F(Attacks, ADoorWithholdsOneCallAndForwardsLaterOnes) {
   begin_with_doors();
   Process& door = take_over_door(find_door());
   int withheld = 0;
+  std::optional<KeyDigest> victim;
   door.hooks.from_caller = [&](const ToDoor& message) {
-    const Transfer* transfer = transfer_in(message);
-    return transfer == nullptr || transfer->id != 2 || ++withheld == 0;
+    const std::vector<Call> calls = calls_in(message);
+    if (!victim && !calls.empty()) victim = calls.back().key;
+    return calls.empty() || calls.back().key != victim || ++withheld == 0;
   };
   for (int count = 0; count < 5; ++count) {
     pay();
@@ -22,7 +24,7 @@ TEST_F(Attacks, ADoorWithholdsOneIdAndForwardsLaterOnes) {
   }
   EXPECT_TRUE(settles());
   EXPECT_GT(withheld, 0);
-  EXPECT_EQ(report(1).journal_size, member().transfers().size());
+  EXPECT_EQ(report(1).journal_size, member().operations());
 }
 
 // An honest door that has fallen behind in an overload looks the same.
@@ -34,7 +36,8 @@ TEST_F(Attacks, AFileWhoseAnswerIsWithheldCostsNoSearchForEachTransfer) {
   int searches = 0;
   for (Seat seat = 0; seat < 4; ++seat) {
     door_of(seat).hooks.from_caller = [&](const ToDoor& message) {
-      searches += std::holds_alternative<FindVerdict>(message) ? 1 : 0;
+      searches +=
+          std::holds_alternative<FindVerdict>(message) || std::holds_alternative<ReadPage>(message) ? 1 : 0;
       return true;
     };
   }
@@ -46,31 +49,29 @@ TEST_F(Attacks, AFileWhoseAnswerIsWithheldCostsNoSearchForEachTransfer) {
 }
 
 TEST_F(Attacks, AFileThatIsSentAgainIsPaidOnceAndGetsItsVerdictsUntilLaterRequestsDisplaceThem) {
-  begin_with_doors();
-  std::vector<Operation> transfers;
-  for (TransferId id = 1; id <= 10; ++id) transfers.emplace_back(Transfer{id, 1, 0, 1});
-  const Request file = stage().keys.request(other_gateway, transfers, 1);
-  const auto outcome_at = [&](Seat door) {
+  constexpr u64 ring = 20;
+  begin_with_doors(16min, 2, ring);
+  const Request file =
+      stage().keys.request(other_gateway, std::vector<CallOperation>(10, MakeTransfer{1, 0, 1}));
+  const auto result_at = [&](Seat door) {
     submit(door, TestCluster::gateway_key(other_gateway), file);
     stage().run_for(200ms);
-    return result_of(file).value().operations.back().outcome;
+    return result_of(file).value().for_gateway()->calls.at(0);
   };
-  EXPECT_EQ(outcome_at(1), Outcome::ok);
-  EXPECT_EQ(outcome_at(2), Outcome::ok);
-  constexpr TransferId last_id = 30;
-  for (TransferId id = 11; id <= last_id; ++id) ask_as_other_gateway(1, {Transfer{id, 1, 0, 1}});
+  const CallResult first = result_at(1);
+  EXPECT_EQ(first, (CallResult{Disposition::executed, 1, 0, 10, first.time, Verdict::ok}));
+  EXPECT_EQ(result_at(2), first);
+  for (u64 count = 0; count < ring; ++count) pay_as_other_gateway(1);
   stage().run_for(10s);
-  EXPECT_EQ(outcome_at(3), Outcome::decided_earlier);
-  EXPECT_EQ(report(3).journal_size, last_id);
+  EXPECT_EQ(result_at(3).disposition, Disposition::behind);
+  EXPECT_EQ(report(3).journal_size, 10 + ring);
 }
 
-TEST_F(Attacks, AGatewaySendsAnAbsurdIdAndAnAbsurdFloor) {
+TEST_F(Attacks, AGatewayClaimsToHaveReadToAnAbsurdId) {
   begin_with_doors();
-  constexpr TransferId absurd = TransferId{1} << 60;
-  EXPECT_EQ(ask_as_other_gateway(1, {Transfer{absurd, 1, 0, 5}}).operations[0].outcome, Outcome::too_early);
+  const Call call = stage().keys.call(other_gateway, {MakeTransfer{1, 0, 5}}, TransferId{1} << 60);
+  EXPECT_EQ(ask_as_other_gateway(1, {{call}}).calls.at(0).disposition, Disposition::behind);
   EXPECT_EQ(report(1).journal_size, 0U);
-  EXPECT_EQ(ask_as_other_gateway(1, {ReadNextId{}}, absurd).operations[0].value, absurd);
-  EXPECT_EQ(report(1).journal_size, 1U);
   EXPECT_TRUE(settles());
 }
 
@@ -128,7 +129,8 @@ TEST_F(Attacks, ADoorReplaysAnOldBalance) {
   int replays = 0;
   door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
     const auto* answer = std::get_if<Answer>(&message);
-    if (answer != nullptr && answer->result.operations[0].newest_entry != no_position) {
+    const BalanceReading* balance = answer != nullptr ? balance_in(answer->result) : nullptr;
+    if (balance != nullptr && balance->newest_entry != no_position) {
       replays += old ? 1 : 0;
       if (!old) old = *answer;
       message = *old;
@@ -172,7 +174,7 @@ TEST_P(ForgedAnswers, ADoorEndorsesOneThisManyTimesByItself) {
   int forgeries = 0;
   door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
     if (auto* answer = std::get_if<Answer>(&message)) {
-      answer->result.operations[0].value += 1'000'000;
+      falsify(answer->result);
       forge(*answer, stage().cluster(), std::vector(GetParam(), accomplice));
       ++forgeries;
     }
@@ -188,20 +190,21 @@ INSTANTIATE_TEST_SUITE_P(Attacks, ForgedAnswers, testing::Values(0, 1, 2));
 TEST_F(Attacks, APaymentDoesNotWaitForAFileFromEachStolenGatewayOfItsInstitution) {
   constexpr GatewayId stolen = 60;
   begin_with_doors(16min, 2 * (stolen + 1));
-  const std::vector<Operation> reads(limits::operations_per_request, ReadAccount{1});
+  const std::vector<LedgerRead> reads(limits::operations_per_request, ReadBalance{1});
   std::vector<Request> files;
   for (GatewayId gateway = other_gateway + 2; files.size() < stolen; gateway += 2) {
-    submit(1, TestCluster::gateway_key(gateway), files.emplace_back(stage().keys.request(gateway, reads)));
+    submit(1, TestCluster::gateway_key(gateway),
+           files.emplace_back(stage().keys.read_request(gateway, reads)));
   }
   const auto files_answered = [&] {
     return std::ranges::count_if(files, [&](const Request& file) { return result_of(file).has_value(); });
   };
   ASSERT_TRUE(eventually([&] { return files_answered() > 0; }));
-  ask_as_other_gateway(1, {ReadAccount{1}});
+  read_as_other_gateway(1, {ReadBalance{1}});
   EXPECT_LT(files_answered(), stolen / 3);
   // Nor does what a busy gateway has gathered while it was kept waiting.
   const auto answered_before = files_answered();
-  ask_as_other_gateway(1, std::vector<Operation>(50, ReadAccount{1}));
+  read_as_other_gateway(1, std::vector<LedgerRead>(50, ReadBalance{1}));
   EXPECT_LT(files_answered() - answered_before, stolen / 3);
 }
 

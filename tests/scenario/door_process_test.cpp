@@ -96,7 +96,7 @@ TEST_P(OneHonestDoor, IsFoundAmongDoorsThatPassNothingOn) {
   }
   // Other gateways keep blocks coming.
   std::function<void()> order_a_read = [&] {
-    submit(honest, TestCluster::gateway_key(1), stage().keys.request(1, {ReadAccount{1}}));
+    submit(honest, TestCluster::gateway_key(1), stage().keys.read_request(1, {ReadBalance{1}}));
     stage().scheduler.after(20ms, order_a_read);
   };
   order_a_read();

@@ -14,7 +14,7 @@ class FloodingDoors : public Attacks, public testing::WithParamInterface<int> {}
 TEST_P(FloodingDoors, GetOnlyTheirSeatsShares) {
   begin_with_doors();
   // A read of the ledger needs no signature, so a door can make up any number.
-  const std::vector<Request> requests(1000, OperatorRequest{{0, RevokeGateway{}}});
+  const std::vector<Request> requests(1000, ledger_read({}));
   std::deque<LaneWriter> lanes;
   u64 executed = 0;
   for (Seat seat = 0; seat < GetParam(); ++seat) {

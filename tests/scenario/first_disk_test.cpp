@@ -49,7 +49,7 @@ class InterruptedFirstStarts : public Scenario {
     member().read(0, 0);
     stage().run_for(15s);
     const auto& reads = world().record.reads;
-    return reads.empty() ? "none" : std::to_string(reads.front().balance);
+    return reads.empty() ? "none" : std::to_string(reads.front().reply.balance);
   }
 };
 

@@ -51,7 +51,7 @@ class SoakFirstRuns : public Scenario {
     for (u8 slot = 1; slot <= 8; ++slot) doors.push_back(std::make_unique<StolenDoor>(stage(), slot));
     stage().run_for(1s);
     machines(3).cut_power();
-    GatewayRequest padded = stage().keys.request(1, {ReadNextId{}});
+    GatewayRequest padded = stage().keys.read_request(1, {ReadMember{}});
     padded.tags.resize((limits::batch_bytes - kib) / sizeof(Tag));
 
     std::size_t largest = 0;

@@ -40,7 +40,7 @@ class StolenGateways : public Attacks {
       }
       if (passed % 100ms == 0s) {
         for (const GatewayId gateway : {GatewayId{2}, other_gateway}) {
-          usual_.push_back(stage().keys.request(gateway, {ReadNextId{usual_.size()}}));
+          usual_.push_back(stage().keys.read_request(gateway, {ReadBalance{usual_.size()}}));
           submit(door, TestCluster::gateway_key(gateway), usual_.back());
         }
       }
@@ -55,8 +55,8 @@ class StolenGateways : public Attacks {
   }
 
   ToDoor file_of(GatewayId gateway) {
-    return Submit{stage().keys.request(
-        gateway, std::vector<Operation>(limits::operations_per_request, ReadNextId{++files_}))};
+    return Submit{stage().keys.read_request(
+        gateway, std::vector<LedgerRead>(limits::operations_per_request, ReadBalance{++files_}))};
   }
 
  private:
@@ -96,12 +96,20 @@ TEST_F(StolenGateways, HaveFewOfTwentyThousandProbesRead) {
 TEST_F(StolenGateways, HaveFewOfAHundredThousandSmallRequestsRead) {
   std::map<GatewayId, Request> requests;
   for (GatewayId gateway = 0; gateway < 2 * (thieves + 1); ++gateway)
-    requests[gateway] = stage().keys.request(gateway, {ReadNextId{}});
+    requests[gateway] = stage().keys.read_request(gateway, {ReadMember{}});
   EXPECT_LT(flood(200us, [&](GatewayId gateway) { return Submit{requests[gateway]}; }), 35'000U);
 }
 
 class GreedyReplicas : public Attacks, public testing::WithParamInterface<Seat> {
  protected:
+  // The last f seats never tell seat 1 how far they have executed.
+  void begin_with_hidden_heights() {
+    drop([](Seat from, Seat to, const PeerMessage& message) {
+      return from > 2 * GetParam() / 3 && to == 1 && (is<Standing>(message) || is<Attestation>(message));
+    });
+    begin(GetParam());
+  }
+
   // The last f seats ask seat 1's process in that role a thousand times in a second. Returns how often it
   // serves them.
   std::size_t served(Role role, const PeerMessage& fetch) {
@@ -111,7 +119,10 @@ class GreedyReplicas : public Attacks, public testing::WithParamInterface<Seat> 
     };
     stage().on_send = [&](const FakeNode& from, const PeerMessage& message) {
       const auto* slice = as<Chunks>(message);
-      const bool serves = is<Piece>(message) || (slice != nullptr && !slice->chunks.empty());
+      const auto* contents = as<Contents>(message);
+      const bool serves = is<Piece>(message) || is<Manifest>(message) || is<Blocks>(message) ||
+                          (contents != nullptr && !contents->batches.empty()) ||
+                          (slice != nullptr && !slice->chunks.empty());
       replies += serves && is_victim(from) ? 1 : 0;
     };
     for (Duration passed{}; passed < 1s; passed += 1ms) {
@@ -129,11 +140,34 @@ class GreedyReplicas : public Attacks, public testing::WithParamInterface<Seat> 
 };
 
 TEST_P(GreedyReplicas, TogetherGetNoMoreOfACheckpointThanOneAmongFour) {
-  begin(GetParam());
+  begin_with_hidden_heights();
   const CheckpointName checkpoint = next_from<Standing>(1).value().checkpoints.at(0);
   const std::size_t bytes = served(Role::replica, FetchPiece{checkpoint, 0}) * piece_bytes;
   EXPECT_GT(bytes, 5 * mib);
   EXPECT_LT(bytes, 15 * mib);
+}
+
+TEST_P(GreedyReplicas, AreSentNothingThatTheyHaveSaidTheyExecuted) {
+  begin(GetParam());
+  order_blocks_through({5});
+  stage().run_for(1s);
+  const CheckpointName checkpoint = next_from<Standing>(1).value().checkpoints.at(0);
+  EXPECT_EQ(served(Role::replica, FetchPiece{checkpoint, 0}), 0U);
+  EXPECT_EQ(served(Role::replica, FetchManifest{checkpoint}), 0U);
+  EXPECT_EQ(served(Role::replica, FetchBlocks{{1}}), 0U);
+  EXPECT_EQ(served(Role::replica, FetchContents{.first = {1}}), 0U);
+}
+
+TEST_P(GreedyReplicas, SayHowFarTheyHaveExecutedByFetchingTheNextBlock) {
+  begin_with_hidden_heights();
+  order_blocks_through({5});
+  const CheckpointName checkpoint = next_from<Standing>(1).value().checkpoints.at(0);
+  const FetchContents first_four{.first = {1}, .length = 4 * limits::least_block_bytes};
+  EXPECT_GT(served(Role::replica, first_four), 0U);
+  served(Role::replica, FetchContents{.first = {5}});
+  stage().run_for(1s);
+  EXPECT_EQ(served(Role::replica, first_four), 0U);
+  EXPECT_EQ(served(Role::replica, FetchPiece{checkpoint, 0}), 0U);
 }
 
 TEST_P(GreedyReplicas, TogetherGetNoMoreHistoryThanOneAmongFour) {
@@ -147,8 +181,8 @@ TEST_P(GreedyReplicas, TogetherGetNoMoreHistoryThanOneAmongFour) {
   const Digest root = object_in_file(segment_file(machines(1).store(), 0).value())->id.root;
   const FetchChunks whole{1, 0, root, 0, static_cast<u32>(shape.chunks())};
   const std::size_t bytes = served(Role::vault, HistoryMessage{whole}) * nominal_segment_bytes(shape);
-  EXPECT_GT(bytes, 15 * mib);
-  EXPECT_LT(bytes, 32 * mib);
+  EXPECT_GT(bytes, 15 * mib / 4);
+  EXPECT_LT(bytes, 8 * mib);
 }
 
 INSTANTIATE_TEST_SUITE_P(Attacks, GreedyReplicas, testing::Values(4, 7));

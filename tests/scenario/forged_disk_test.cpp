@@ -18,16 +18,16 @@ class MovingForgers : public MovingAttacker {
   Result swallow_payment() {
     std::optional<Digest> request;
     replica(0).hooks.from_caller = [&](const ToDoor& message) {
-      const auto* submit = std::get_if<Submit>(&message);
-      const auto* order = submit != nullptr ? std::get_if<GatewayRequest>(&submit->request) : nullptr;
-      if (order == nullptr || !std::holds_alternative<Transfer>(order->order.operations[0])) return true;
-      request = request_digest(submit->request);
+      if (calls_in(message).empty()) return true;
+      request = request_digest(std::get<Submit>(message).request);
       return false;
     };
     pay_all_of_account_zero(0, 1);
     EXPECT_TRUE(until([&] { return request.has_value(); }, 2s));
     replica(0).hooks = {};
-    return {request.value_or(Digest{}), {OperationResult{Outcome::ok, 0}}};
+    return {
+        request.value_or(Digest{}),
+        GatewayResult{.position = 1, .calls = {{Disposition::executed, 1, 0, 1}}, .reads = {BookReading{1}}}};
   }
 
   BlockHeader forge_checkpoint(Files& files, const Result& result) {

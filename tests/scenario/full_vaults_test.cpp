@@ -8,7 +8,7 @@ namespace {
 
 using FullVaults = StoreScenario;
 
-constexpr u64 two_segments = 2 * 16 * JournalEntry::encoded_bytes;
+constexpr u64 two_segments = 2 * 16 * EntryFrame::encoded_bytes;
 
 TEST_F(FullVaults, TransfersAreRefusedWhileTheStoresAreFull) {
   Plan plan = calm_plan({.vault_hosts = 2, .opening = opening});
@@ -50,7 +50,7 @@ TEST_F(FullVaults, DoorsRefuseTransfersOnlyWhileMoreThanFSeatsVaultsAreAway) {
   cut_off_vaults(2);
   entries_made_by(64);
   EXPECT_EQ(entries_made_by(16), 0U);
-  const Request read = stage().keys.request(1, {ReadNextId{}});
+  const Request read = stage().keys.read_request(1, {ReadMember{}});
   submit(0, TestCluster::gateway_key(1), read);
   EXPECT_TRUE(eventually([&] { return result_of(read).has_value(); }));
   stage().remove_cuts();
@@ -73,14 +73,14 @@ TEST_F(FullVaults, ANewDoorHearsOfItBeforeItOpens) {
   stage().run_for(3s);
   const u64 before = report(0).journal_size;
   // A door that has lost its links has forgotten what they said, as if it were new.
-  for (TransferId id = 1; id <= 5; ++id) {
+  for (int round = 0; round < 5; ++round) {
     Process& door = door_of(1);
     stage().network.reset_links([&](const FakeNode& one, const FakeNode& other) {
       return &one == &door.node() || &other == &door.node();
     });
     ASSERT_TRUE(eventually([&] { return !door.door()->report().serving; }));
     ASSERT_TRUE(eventually([&] { return door.door()->report().serving; }));
-    inject(door, TestCluster::gateway_key(1).public_key(), stage().keys.request(1, {Transfer{id, 1, 0, 1}}));
+    inject(door, TestCluster::gateway_key(1).public_key(), stage().keys.request(1, {MakeTransfer{1, 0, 1}}));
     stage().run_for(1130ms);
   }
   EXPECT_EQ(report(0).journal_size, before);
@@ -99,7 +99,7 @@ TEST_F(FullVaults, ADoorDoesNotTakeOneReplicasWordForIt) {
   };
   stage().run_for(3s);
   ASSERT_GT(lies, 0);
-  const Request request = stage().keys.request(1, {Transfer{1, 1, 0, 1}});
+  const Request request = stage().keys.request(1, {MakeTransfer{1, 0, 1}});
   submit(1, TestCluster::gateway_key(1), request);
   EXPECT_TRUE(eventually([&] { return result_of(request).has_value(); }));
   liar.hooks = {};

@@ -17,24 +17,21 @@ class DoorsAndReplicas : public Attacks {
     for (int count = 0; count < 50; ++count) {
       meanwhile();
       const Time sent = stage().now();
-      const Result result = ask_as_other_gateway(honest, {Transfer{++last_id_, 1, 0, 1}});
-      EXPECT_EQ(result.operations.at(0).outcome, Outcome::ok);
+      const CallResult result = pay_as_other_gateway(honest);
+      EXPECT_TRUE(result.disposition == Disposition::executed && result.verdict == Verdict::ok);
       longest = std::max(longest, stage().now() - sent);
       stage().run_for(20ms);
     }
     return longest;
   }
 
-  Outcome order(u64 serial, const OperatorAction& action) {
-    const Request request = stage().keys.request(OperatorOrder{serial, action});
+  bool order(u64 serial, const NumberedAction& action) {
+    const Request request = stage().keys.request(numbered_command(serial, action));
     submit(honest, TestCluster::operator_key(0), request);
     EXPECT_TRUE(eventually([&] { return result_of(request).has_value(); }));
     stage().run_for(100ms);
-    return result_of(request).value().operations.at(0).outcome;
+    return is_done(result_of(request).value());
   }
-
- private:
-  TransferId last_id_ = 0;
 };
 
 TEST_F(DoorsAndReplicas, TheDoorsOfEveryOtherSeatCannotForgeATransferOrDelayAnHonestDoor) {
@@ -47,13 +44,13 @@ TEST_F(DoorsAndReplicas, TheDoorsOfEveryOtherSeatCannotForgeATransferOrDelayAnHo
       const LeaseTerms& terms = door.lease().terms;
       for (const PeerId peer : door.node().peers()) {
         // Another forgery for each replica, in its own lane and in the honest door's.
-        GatewayRequest forged = stage().keys.request(0, {Transfer{attempt, 0, 1, 1}});
-        std::get<Transfer>(forged.order.operations[0]).amount = 2 + peer % 2;
+        GatewayRequest forged = stage().keys.request(0, {MakeTransfer{0, 1, 1}});
+        raise_payment(forged, 1 + peer % 2);
         for (const LaneId lane : {LaneId{seat, terms.slot}, LaneId{honest, terms.slot}})
           door.node().send_to(peer, make_batch({{}, lane, {terms.number + 1, attempt}, 1}, {forged}));
         door.node().send_to(peer, make_batch({{}, {seat, terms.slot}, {terms.number, attempt}, 1}, {forged}));
         door.node().send_to(peer, FetchRegistryPage{attempt});
-        door.node().send_to(peer, ForwardedQuery{attempt, forged.order.key, FindVerdict{}});
+        door.node().send_to(peer, ForwardedQuery{attempt, forged.command.key, FindVerdict{}});
       }
     }
   };
@@ -107,15 +104,15 @@ TEST_F(DoorsAndReplicas, DoorsLearnOfAdmissionsAndRevocations) {
         world().seats, [&](const auto& seat) { return door_of(seat->seat()).door()->is_gateway(key); });
   };
   EXPECT_EQ(doors_that_know_it(), 0);
-  ASSERT_EQ(order(1, AdmitGateway{newcomer, 0, key}), Outcome::ok);
+  ASSERT_TRUE(order(1, AdmitGateway{newcomer, 0, key}));
   EXPECT_EQ(doors_that_know_it(), 4);
-  ASSERT_EQ(order(2, RevokeGateway{newcomer}), Outcome::ok);
+  ASSERT_TRUE(order(2, RevokeGateway{newcomer}));
   EXPECT_EQ(doors_that_know_it(), 0);
 }
 
 TEST_F(DoorsAndReplicas, AReplicaWhoseSeatHasDoorsServesNoGateway) {
   begin_with_doors();
-  const Request request = stage().keys.request(other_gateway, {Transfer{1, 1, 0, 1}});
+  const Request request = stage().keys.request(other_gateway, {MakeTransfer{1, 0, 1}});
   inject(replica(honest), TestCluster::gateway_key(other_gateway).public_key(), request);
   stage().run_for(1s);
   EXPECT_EQ(report(honest).journal_size, 0U);

@@ -22,7 +22,7 @@ TEST_F(Attacks, RetiredKeysOfEverySeatAnswerAGatewayThatSlept) {
   int forgeries = 0;
   door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
     if (auto* answer = std::get_if<Answer>(&message)) {
-      answer->result.operations[0].value += 1'000'000;
+      falsify(answer->result);
       forge(*answer, stage().cluster(), retired);
       // Nothing but the leases is wrong with it.
       forgeries += Trust(stage().cluster()).verify(*answer, stolen_at) ? 1 : 0;
@@ -69,10 +69,11 @@ TEST_F(Attacks, EverythingIsOffForLongerThanALeaseAndOneSeatDeniesWhatItSaw) {
   drop([](Seat, Seat to, const PeerMessage& message) {
     return to < 2 && (is<Commit>(message) || is<Attestation>(message) || is<Blocks>(message));
   });
-  const Transfer transfer{1, 1, 0, 5};
-  world().record.sent[{other_gateway, transfer.id}] = {transfer, stage().now()};
-  const OperationResult saved = ask_as_other_gateway(2, {transfer}).operations[0];
-  world().record.verdicts.push_back({other_gateway, transfer, stage().now(), saved.outcome, saved.position});
+  const Call call = stage().keys.call(other_gateway, {MakeTransfer{1, 0, 5}});
+  world().record.note_sent(call, stage().now());
+  const CallResult saved = ask_as_other_gateway(2, {{call}}).calls.at(0);
+  world().record.answers.push_back(
+      {other_gateway, {call.book, call.key}, {call.operations}, stage().now(), {PayStatus::decided, saved}});
   restart({0, 1, 2, 3}, lease() + 10s);
   heal();
 
@@ -122,7 +123,7 @@ TEST_F(Attacks, TheStoresAreEmptiedOneAfterAnother) {
   begin();
   member().pay(std::vector(100, Payment{.debit = 0, .credit = 1, .amount = 1}));
   ASSERT_TRUE(settles());
-  const std::vector<JournalEntry> journal = read_journal(stage(), 10s).value();
+  const std::vector<Entry> journal = read_journal(stage(), 10s).value();
   ASSERT_TRUE(eventually([&] { return report(0).archive.safe_below == report(0).archive.sealed; }));
   for (Seat seat = 0; seat < 8; ++seat) {
     SeatMachines& victim = machines(seat % 4);

@@ -13,16 +13,16 @@ class HalfForgedRequests : public Attacks {
  protected:
   GatewayRequest tagged_for(std::initializer_list<Seat> seats, GatewayRequest request) {
     request.tags.resize(4);
-    const SigningKey own = TestCluster::gateway_key(request.order.gateway);
+    const SigningKey own = TestCluster::gateway_key(request.command.gateway);
     for (const Seat seat : seats) {
       const auto key = derive_tag_key(stage().cluster(), own, replica(seat).identity().key.public_key());
-      request.tags[seat] = tag_of(key.value(), digest_of(request.order));
+      request.tags[seat] = tag_of(key.value(), digest_of(request.command));
     }
     return request;
   }
 
   GatewayRequest half_forged(std::initializer_list<Seat> seats) {
-    GatewayRequest request = stage().keys.request(other_gateway, {ReadNextId{}});
+    GatewayRequest request = stage().keys.read_request(other_gateway, {ReadMember{}});
     request.signature = {};
     return tagged_for(seats, std::move(request));
   }
@@ -49,7 +49,8 @@ TEST_F(HalfForgedRequests, HoldUpALaneOnlyOnceAndTheirNeighboursAreAnswered) {
   count_restarts();
   for (int round = 0; round < 5; ++round) {
     const Request forged = half_forged({1});
-    const Request honest = tagged_for({0, 1, 2, 3}, stage().keys.request(honest_gateway, {ReadNextId{}}));
+    const Request honest =
+        tagged_for({0, 1, 2, 3}, stage().keys.read_request(honest_gateway, {ReadMember{}}));
     submit(1, TestCluster::gateway_key(other_gateway), forged);
     submit(1, TestCluster::gateway_key(honest_gateway), honest);
     EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 500ms));
@@ -69,11 +70,12 @@ TEST_F(HalfForgedRequests, AreNotExecutedThoughOnlySomeSeatsHearOfTheNewRun) {
   const Request forged = half_forged({1});
   submit(1, TestCluster::gateway_key(other_gateway), forged);
   stage().run_for(250ms);
-  submit(1, TestCluster::gateway_key(honest_gateway), stage().keys.request(honest_gateway, {ReadNextId{}}));
+  submit(1, TestCluster::gateway_key(honest_gateway),
+         stage().keys.read_request(honest_gateway, {ReadMember{}}));
   stage().run_for(250ms);
   EXPECT_EQ(restarts.size(), 1U);
   heal();
-  ask_as_other_gateway(1, {ReadNextId{}});
+  read_as_other_gateway(1, {ReadMember{}});
   EXPECT_FALSE(result_of(forged));
   stage().on_send = nullptr;
   EXPECT_TRUE(settles());
@@ -85,7 +87,7 @@ TEST_F(HalfForgedRequests, ThatAllButOneSeatTakeDoNotStallTheLaneWhileAnotherIsS
   silence(3);
   submit(1, TestCluster::gateway_key(other_gateway), half_forged({0, 1, 3}));
   stage().run_for(5ms);
-  const Request honest = stage().keys.request(honest_gateway, {ReadNextId{}});
+  const Request honest = stage().keys.read_request(honest_gateway, {ReadMember{}});
   submit(1, TestCluster::gateway_key(honest_gateway), honest);
   EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 500ms));
 }
@@ -124,7 +126,7 @@ TEST_F(HalfForgedRequests, DoNotStallTheLaneOfADoorThatRestarts) {
   stage().run_for(200ms);
   heal();
   stage().run_for(1s);
-  const Request honest = stage().keys.request(honest_gateway, {ReadNextId{}});
+  const Request honest = stage().keys.read_request(honest_gateway, {ReadMember{}});
   submit(1, TestCluster::gateway_key(honest_gateway), honest);
   EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 1s));
 }
@@ -146,7 +148,7 @@ TEST_F(Attacks, ADecidedBatchIsFetchedFromSeatsThatNoLongerListIt) {
   const Height before = report(0).executed;
   for (const auto& [owner, seats] : left_out) {
     inject(take_over(owner), TestCluster::gateway_key(other_gateway).public_key(),
-           stage().keys.request(other_gateway, {ReadNextId{}}));
+           stage().keys.read_request(other_gateway, {ReadMember{}}));
   }
   stage().run_for(100ms);
   holds_summaries = false;
@@ -208,7 +210,7 @@ class SupersededBatches : public Attacks {
 
 // Nobody need authenticate them, so one request may be padded to fill a batch.
 TEST_F(SupersededBatches, GetNoMoreOfTheLogThanAnyOthers) {
-  GatewayRequest padded = stage().keys.request(other_gateway, {ReadNextId{}});
+  GatewayRequest padded = stage().keys.read_request(other_gateway, {ReadMember{}});
   padded.tags.resize((limits::batch_bytes - kib) / sizeof(Tag));
   for (const Time deadline = stage().now() + 500ms; stage().now() < deadline;) {
     for (int count = 0; count < 4; ++count) append({padded});
@@ -220,7 +222,7 @@ TEST_F(SupersededBatches, GetNoMoreOfTheLogThanAnyOthers) {
 
 // Otherwise the lane's credit would not bound the backlog, and handovers wait in the same queue.
 TEST_F(SupersededBatches, LeaveNoBacklogOfSignaturesToCheck) {
-  const std::vector<Request> untagged(200, stage().keys.request(other_gateway, {ReadNextId{}}));
+  const std::vector<Request> untagged(200, stage().keys.read_request(other_gateway, {ReadMember{}}));
   // Long enough for twenty runs, at the rate at which replicas open them.
   const Time idle_at = stage().now() + 10s;
   for (Seat seat = 0; seat < owner; ++seat) replica(seat).runtime().stall_compute(10s);
@@ -262,7 +264,7 @@ TEST_F(HalfForgedRequests, AFalseComplaintOfOneStartsNoRun) {
     liar.node().send_to(peer, message);
   };
   count_restarts();
-  for (int count = 0; count < 20; ++count) ask_as_other_gateway(1, {ReadNextId{}});
+  for (int count = 0; count < 20; ++count) read_as_other_gateway(1, {ReadMember{}});
   EXPECT_GT(complaints, 0);
   EXPECT_TRUE(restarts.empty());
 }
@@ -270,15 +272,15 @@ TEST_F(HalfForgedRequests, AFalseComplaintOfOneStartsNoRun) {
 TEST_F(Attacks, LargeBatchesGoToEveryoneButTheLeader) {
   begin();
   // The door throttles this load while it remembers another institution, which may have called at its start.
-  ask_as_other_gateway(3, {ReadNextId{}});
+  read_as_other_gateway(3, {ReadMember{}});
   stage().run_for(600ms);
   drop([](Seat from, Seat to, const PeerMessage& message) {
     return from == 3 && to == 0 && is<SharedBatch>(message);
   });
   const Duration bound = report(1).leader_bound;
-  const std::vector<Operation> reads(limits::operations_per_request, ReadAccount{1});
+  const std::vector<LedgerRead> reads(limits::operations_per_request, ReadBalance{1});
   for (int count = 0; count < 300; ++count) {
-    submit(3, TestCluster::gateway_key(other_gateway), stage().keys.request(other_gateway, reads));
+    submit(3, TestCluster::gateway_key(other_gateway), stage().keys.read_request(other_gateway, reads));
     stage().run_for(2ms);
   }
   EXPECT_GT(report(1).executed, Height{101});
@@ -292,7 +294,7 @@ TEST_F(Attacks, ARealRequestIsRepackedWithoutEnd) {
   Process& door = take_over(find_door());
   std::optional<Request> real;
   door.hooks.from_caller = [&](const ToDoor& message) {
-    if (!real && transfer_in(message) != nullptr) real = std::get<Submit>(message).request;
+    if (!real && !calls_in(message).empty()) real = std::get<Submit>(message).request;
     return true;
   };
   pay();
@@ -304,7 +306,7 @@ TEST_F(Attacks, ARealRequestIsRepackedWithoutEnd) {
   }
   EXPECT_GT(report(1).executed, Height{100});
   EXPECT_TRUE(member().is_answered(never));
-  EXPECT_EQ(report(1).journal_size, member().transfers().size());
+  EXPECT_EQ(report(1).journal_size, member().operations());
   EXPECT_TRUE(settles());
 }
 

@@ -19,7 +19,8 @@ class LastHonestDoor : public Scenario, public testing::WithParamInterface<Reply
     ASSERT_TRUE(eventually([&] { return member().is_answered(never); }));
     for (const Seat seat : {0, 2, 3}) {
       take_over_door(seat).hooks.from_caller = [](const ToDoor& message) {
-        return !std::holds_alternative<WalkAccount>(message) && !std::holds_alternative<FindVerdict>(message);
+        return !std::holds_alternative<WalkAccount>(message) &&
+               !std::holds_alternative<FindVerdict>(message) && !std::holds_alternative<ReadPage>(message);
       };
     }
     // The faulty replica is the quickest.
@@ -34,15 +35,21 @@ class LastHonestDoor : public Scenario, public testing::WithParamInterface<Reply
     Process& liar = take_over(honest);
     liar.hooks.send_to_peer = [&liar](PeerId peer, PeerMessage message) {
       if (auto* reply = std::get_if<QueryReply>(std::get_if<DoorLinkMessage>(&message))) {
-        auto* page = std::get_if<Entries>(&reply->reply);
         if (GetParam() == Reply::none) return;
-        if (page != nullptr && GetParam() == Reply::empty) page->entries.clear();
-        if (page != nullptr && GetParam() == Reply::false_proof && !page->entries.empty())
-          ++page->entries.front().entry.amount;
+        if (auto* proven = std::get_if<Entries>(&reply->reply)) spoil(proven->entries);
+        if (auto* paged = std::get_if<PageReply>(&reply->reply)) spoil(paged->page.entries);
       }
       liar.node().send_to(peer, message);
     };
   }
+
+  template <class Shown>
+  static void spoil(std::vector<Shown>& entries) {
+    if (GetParam() == Reply::empty) entries.clear();
+    if (GetParam() == Reply::false_proof && !entries.empty()) ++view_in(entries.front()).head.amount;
+  }
+  static EntryView& view_in(ProvenEntry& proven) { return std::get<EntryView>(proven.entry); }
+  static EntryView& view_in(PageEntry& entry) { return entry.view; }
 
   // Of the search, for two visits to the last door.
   static constexpr Duration bound = 1s + 2 * 4 * 16s;
@@ -51,6 +58,7 @@ class LastHonestDoor : public Scenario, public testing::WithParamInterface<Reply
 TEST_P(LastHonestDoor, GetsHistoryFromAnotherSeatsReplica) {
   member().look_up(1);
   member().read(0, 10);
+  member().follow_feed(10);
   EXPECT_TRUE(eventually([&] { return member().is_answered(never); }, bound));
 }
 
@@ -58,8 +66,8 @@ TEST_P(LastHonestDoor, GetsHistoryFromAnotherSeatsReplica) {
 TEST_P(LastHonestDoor, DoesSoForACallerThatGivesUpAndAsksAgain) {
   bool is_answered = false;
   for (const Time end = stage().now() + bound; !is_answered && stage().now() < end; stage().run_for(10s)) {
-    const auto done = [&](const std::optional<AccountReply>& reply) { is_answered = reply.has_value(); };
-    ASSERT_TRUE(member().gateway()->statement(0, 10, member().runtime()->now() + 9900ms, done));
+    const auto done = [&](const ReadReply<AccountReply>& reply) { is_answered = reply.has_value(); };
+    member().gateway()->statement(0, 10, member().runtime()->now() + 9900ms, done);
     member().runtime()->wake();
   }
   EXPECT_TRUE(is_answered);
@@ -81,7 +89,7 @@ TEST_F(LinksBetweenReplicas, CarryNoCallersQueries) {
   });
   const SigningKey key = TestCluster::gateway_key(0);
   FindVerdict query{
-      .query = with_source(7, 1), .gateway = 0, .id = 1, .journal_size = report(0).journal_size};
+      .query = with_source(7, 1), .gateway = 0, .book = 0, .id = 1, .journal_size = report(0).journal_size};
   query.signature = stage().cluster().sign(key, query_digest(query));
   FakeRuntime runtime(stage().scheduler);
   std::size_t replies = 0;

@@ -71,6 +71,22 @@ TEST_F(LostVaultHosts, TheLastOfThreeDiesWithTheSecondSuccessor) {
   expect_rebuilds_on_time();
 }
 
+TEST_F(LostVaultHosts, WithoutASharedStoreTheWindowIsUnboundedUntilTheNextHostsIsFull) {
+  Plan plan = calm_plan({.vault_hosts = 2, .opening = opening}, period);
+  plan.shares_stores = false;
+  begin_with_segments(plan, 50);
+  const auto is_bounded = [&] { return machines(0).warden()->window_of_vulnerability().length.has_value(); };
+  const MemoryFiles* first = &store(0);
+  vault(0).host->cut_power();
+  set_full(0, true);
+  ASSERT_TRUE(eventually([&] { return &store(0) != first; }, 6min));
+  EXPECT_FALSE(eventually([&] { return is_bounded() || status(0).history_complete; }, period));
+  set_full(0, false);
+  ASSERT_TRUE(eventually(is_bounded, 10s));
+  EXPECT_TRUE(is_whole(stage().cluster(), store(0), world().sealed()));
+  EXPECT_TRUE(settles());
+}
+
 // The other host has two bays.
 TEST_F(LostVaultHosts, OneOfTwoDies) {
   begin_with_vault_hosts(2);

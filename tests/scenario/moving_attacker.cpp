@@ -77,7 +77,7 @@ void MovingAttacker::pay_all_of_account_zero(GatewayId gateway, AccountId payee)
 }
 
 bool MovingAttacker::has_verdict(GatewayId gateway) {
-  return std::ranges::count(world().record.verdicts, gateway, &SeenVerdict::gateway) > 0;
+  return std::ranges::count(world().record.answers, gateway, &SeenAnswer::gateway) > 0;
 }
 
 bool MovingAttacker::until(const std::function<bool()>& holds, Duration limit) {

@@ -155,7 +155,12 @@ TEST_F(NewWardensWithFullVaults, KeepAStoreThatTheyCannotRead) {
   EXPECT_FALSE(machines(1).warden()->status().history_complete);
   store.set_unreadable({});
   EXPECT_TRUE(takes_over(1));
-  EXPECT_EQ(store.names(), before);
+  std::vector<std::string> after = store.names();
+  std::erase_if(after, [&](const std::string& name) {
+    return object_in_file(name).value().id.kind >= ObjectKind::checkpoint &&
+           std::ranges::count(before, name) == 0;
+  });
+  EXPECT_EQ(after, before);
 }
 
 TEST_F(NewWardens, AThiefCannotDodgeItByHandingOverAgainAndAgain) {

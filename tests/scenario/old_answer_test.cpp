@@ -18,7 +18,7 @@ class OldAnswers : public Scenario {
 
   // Whatever else a test expects, all that was reported must agree with the journal.
   void TearDown() override {
-    const auto checked = read_journal(stage(), 60s).and_then([&](const std::vector<JournalEntry>& journal) {
+    const auto checked = read_journal(stage(), 60s).and_then([&](const std::vector<Entry>& journal) {
       return check_operator_record(operators->record(), journal);
     });
     EXPECT_TRUE(checked) << checked.error().message;
@@ -27,18 +27,23 @@ class OldAnswers : public Scenario {
   }
 
   template <class Kind>
-  std::optional<Kind> outcome_of(const OperatorOrder& order) {
+  std::optional<Kind> outcome_of(const NumberedMotion& order) {
     operators->submit(operators->sign(order), 30s);
     return outcome<Kind>();
   }
 
   // Whichever door the tool chooses answers with the result of an earlier execution. Then all turn honest.
-  std::optional<Executed> outcome_after_a_replay(const OperatorOrder& order,
+  std::optional<Executed> outcome_after_a_replay(const NumberedMotion& order,
                                                  std::optional<HostileDoors>& doors) {
     operators->submit(operators->sign(order), 30s);
     EXPECT_TRUE(eventually([&] { return stage().counts().contains("old answers replayed"); }));
     doors.reset();
     return outcome<Executed>();
+  }
+
+  Expected<OperatorResult> suspend(Tool& tool) {
+    return OperatorDesk(stage().cluster(), tool, TestCluster::operator_key(0), 60s)
+        .stop(stage().keys.request(stop_command(SuspendMember{1, 0})));
   }
 
   std::optional<HostileDoors> replaying_doors() {
@@ -60,16 +65,71 @@ class OldAnswers : public Scenario {
     return operators->record().audits.at(before).entries.size();
   }
 
-  static OperatorOrder funding(u64 serial) {
+  static NumberedMotion funding(u64 serial) {
     return {serial, FundAccount{0, 250, {static_cast<u8>(serial)}}};
   }
-  static OperatorOrder admission(u64 serial, u64 key) {
+  static NumberedMotion admission(u64 serial, u64 key) {
     return {serial, AdmitGateway{1, 1, test_key("new", key).public_key()}};
   }
-  static OperatorOrder revocation(u64 serial) { return {serial, RevokeGateway{1}}; }
+  static NumberedMotion revocation(u64 serial) { return {serial, RevokeGateway{1}}; }
 
   std::optional<Operators> operators;
 };
+
+TEST_F(OldAnswers, AStopOrderIsReportedAsDoneThoughItsCopyIsAnsweredFirst) {
+  // Whichever door has the first copy's answer holds it back, until the next copy's has arrived.
+  std::optional<Answer> held;
+  bool is_overtaken = false;
+  for (Seat seat = 0; seat < 4; ++seat) {
+    ASSERT_TRUE(eventually([&] { return machines(seat).is_voting(); }));
+    replica(seat).hooks.send_to_caller = [&, seat](CallerId caller, const FromDoor& message) {
+      const auto* answer = std::get_if<Answer>(&message);
+      const bool is_first = answer != nullptr && is_done(answer->result);
+      if (is_first) held = *answer;
+      is_overtaken = is_overtaken || (!is_first && held && answer != nullptr &&
+                                      answer->result.request == held->result.request);
+      stage().scheduler.after(is_first ? 1500ms : 0ms,
+                              [this, seat, caller, message] { replica(seat).node().send(caller, message); });
+    };
+  }
+  Expected<OperatorResult> told = failure("not yet");
+  const Tool clerk(stage(), 0s, [&](Tool& tool) { told = suspend(tool); });
+  EXPECT_TRUE(eventually([&] { return clerk.has_ended(); }));
+  for (Seat seat = 0; seat < 4; ++seat) replica(seat).hooks.send_to_caller = nullptr;
+  EXPECT_TRUE(is_overtaken);
+  EXPECT_EQ(told.value().disposition, Disposition::executed);
+}
+
+TEST_F(OldAnswers, AStopOrderThatIsUsedUpIsNotReportedAsInForce) {
+  auto doors = replaying_doors();
+  Expected<OperatorResult> told = failure("not yet");
+  const auto submit_stop = [&](Tool& tool) { told = suspend(tool); };
+  const Tool first(stage(), 0s, submit_stop);
+  ASSERT_TRUE(eventually([&] { return first.has_ended(); }));
+  const Position position = told.value().position;
+  doors->execute(operators->sign({1, ResumeMember{1, position}}));
+  ASSERT_TRUE(eventually([&] { return stage().journal_size() == position + 2; }));
+  const Tool second(stage(), 0s, submit_stop);
+  EXPECT_TRUE(eventually([&] { return stage().counts().contains("old answers replayed"); }));
+  stage().run_for(1s);
+  doors.reset();
+  ASSERT_TRUE(eventually([&] { return second.has_ended(); }));
+  EXPECT_EQ(told.value().disposition, Disposition::undone);
+}
+
+TEST_F(OldAnswers, AClosingThatCameTooEarlyCannotBeKeptForLater) {
+  HostileDoors doors(stage(), {0, 1, 2, 3}, {});
+  for (const WindowNumber window : {2, 1}) {
+    operators->close_window(window, 30s);
+    ASSERT_TRUE(eventually([&] { return operators->are_idle(); }));
+  }
+  const u64 size = stage().journal_size();
+  EXPECT_GT(size, 0U);
+  doors.execute_kept_closings();
+  stage().run_for(5s);
+  EXPECT_TRUE(stage().counts().contains("orders sent in by doors"));
+  EXPECT_EQ(stage().journal_size(), size);
+}
 
 TEST_F(OldAnswers, AFundingThatADoorHadExecutedTooEarlyIsStillReportedAsDone) {
   auto doors = replaying_doors();
@@ -78,7 +138,7 @@ TEST_F(OldAnswers, AFundingThatADoorHadExecutedTooEarlyIsStillReportedAsDone) {
   ASSERT_TRUE(outcome_of<Executed>(funding(1)));
   const auto second = outcome_after_a_replay(funding(2), doors);
   ASSERT_TRUE(second);
-  EXPECT_EQ(second->verdict.outcome, Outcome::ok);
+  EXPECT_EQ(second->result.verdict, Verdict::ok);
 }
 
 TEST_F(OldAnswers, ARevocationIsReportedAsInForceOnlyWhileItIs) {
@@ -88,15 +148,15 @@ TEST_F(OldAnswers, ARevocationIsReportedAsInForceOnlyWhileItIs) {
   EXPECT_FALSE(again.undone_by);
 
   ASSERT_TRUE(outcome_of<Executed>(admission(2, 1)));
-  EXPECT_EQ(outcome_of<Executed>(revocation(1)).value().undone_by.value().id, 2U);
+  EXPECT_EQ(outcome_of<Executed>(revocation(1)).value().undone_by.value().first.id, 2U);
   ASSERT_TRUE(outcome_of<Executed>(revocation(3)));
   EXPECT_FALSE(outcome_of<Executed>(revocation(1)).value().undone_by);
 }
 
 TEST_F(OldAnswers, AnAdmissionIsUndoneByAnotherKeyButNotByAnInvalidOrder) {
   ASSERT_TRUE(outcome_of<Executed>(admission(1, 1)));
-  const OperatorOrder for_another_institution{2, AdmitGateway{1, 0, test_key("new", 2).public_key()}};
-  ASSERT_EQ(outcome_of<Executed>(for_another_institution).value().verdict.outcome, Outcome::invalid);
+  const NumberedMotion for_another_institution{2, AdmitGateway{1, 0, test_key("new", 2).public_key()}};
+  ASSERT_EQ(outcome_of<Executed>(for_another_institution).value().result.verdict, Verdict::invalid);
   EXPECT_FALSE(outcome_of<Executed>(admission(1, 1)).value().undone_by);
   ASSERT_TRUE(outcome_of<Executed>(admission(3, 2)));
   EXPECT_TRUE(outcome_of<Executed>(admission(1, 1)).value().undone_by);
@@ -112,7 +172,7 @@ TEST_F(OldAnswers, ADoorCannotPassOffTheFirstVerdictOfARevocationThatWasUndone) 
 TEST_F(OldAnswers, OfTwoMotionsWithOneSerialOnlyOneIsReportedAsDone) {
   ASSERT_TRUE(outcome_of<Executed>({1, OpenAccounts{1, 3, {1}}}));
   EXPECT_TRUE(outcome_of<SerialTaken>({1, OpenAccounts{1, 3, {2}}}));
-  EXPECT_EQ(outcome_of<Executed>({1, OpenAccounts{1, 3, {1}}}).value().verdict.value, 4U);
+  EXPECT_EQ(outcome_of<Executed>({1, OpenAccounts{1, 3, {1}}}).value().result.first_account, 4U);
   EXPECT_EQ(outcome_of<NotDue>(funding(3)).value().next_serial, 2U);
 }
 
@@ -124,7 +184,7 @@ TEST_F(OldAnswers, AnAuditCoversEveryTransferThatWasSavedBeforeItBegan) {
       stage().run_for(1s);
       pay();
       ASSERT_TRUE(eventually([&] { return member().is_answered(never); }));
-      EXPECT_EQ(entries_audited(), member().transfers().size());
+      EXPECT_EQ(entries_audited(), member().operations());
     }
   }
   EXPECT_TRUE(stage().counts().contains("old answers replayed"));

@@ -1,6 +1,5 @@
 // A warden comes back without something that it had saved, or its bays with something that it had wiped.
 
-#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 #include "warden/state.hpp"
 
@@ -397,8 +396,8 @@ TEST_F(OldWardens, TwoAreReplacedAtOnce) {
   const SignedWardenList first = stage().keys.replace_warden(1);
   machines(1).replace_warden(TestCluster::later_warden_key(1, 1), first);
   machines(2).replace_warden(TestCluster::later_warden_key(2, 1), stage().keys.replace_warden(2, first.list));
-  const KnownBug known("R24");
   EXPECT_TRUE(eventually([&] { return term_of(seated(1)) == 1 && term_of(seated(2)) == 1; }));
+  EXPECT_TRUE(settles());
 }
 
 TEST_F(OldWardens, AnAlarmNamesTheStepOnlyOnceTooManyAreReplaced) {

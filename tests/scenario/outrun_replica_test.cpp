@@ -20,16 +20,14 @@ class OutrunReplicas : public Scenario {
         {.opening = opening, .checkpoint_blocks = 4096, .checkpoint_operations = 300'000, .door_hosts = 2});
     plan.wardens.doors = 1;
     prepare(plan);
-    ASSERT_TRUE(eventually([&] { return member().gateway()->is_started(); }));
+    ASSERT_TRUE(eventually([&] { return member().is_started(); }));
     stage().run_for(5s);
     ASSERT_TRUE(settles());
-    // Their ids are below the floor, so nothing moves.
-    GatewayRequest request =
-        stage().keys.request(1, std::vector<Operation>(limits::operations_per_request, Transfer{}));
+    GatewayRequest request = idle_transfers(stage().keys, 1, limits::operations_per_request);
     for (Seat seat = 0; seat < 4; ++seat) {
       const PublicKey key = replica(seat).identity().key.public_key();
       const auto tag_key = derive_tag_key(stage().cluster(), TestCluster::gateway_key(1), key);
-      request.tags.push_back(tag_of(tag_key.value(), digest_of(request.order)));
+      request.tags.push_back(tag_of(tag_key.value(), digest_of(request.command)));
     }
     requests_.assign(limits::batch_bytes / encoded_size(request), request);
     stage().on_send = [this](const FakeNode& /*from*/, const PeerMessage& message) {

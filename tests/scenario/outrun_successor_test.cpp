@@ -42,8 +42,7 @@ class SoakOutrunSuccessors : public Scenario {
   void fill_doors_lanes(Seat seat, u8 doors, u64 batches_in_flight,
                         std::size_t transfers_per_request = 1024) {
     constexpr GatewayId stranger = 99;  // any key makes a request authentic
-    full_.assign(4,
-                 stage().keys.request(stranger, std::vector<Operation>(transfers_per_request, Transfer{})));
+    full_.assign(4, idle_transfers(stage().keys, stranger, transfers_per_request));
     in_flight_ = batches_in_flight;
     for (u8 slot = 1; slot <= doors; ++slot) {
       LeaseTerms terms = replica(seat).lease().terms;

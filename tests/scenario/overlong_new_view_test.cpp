@@ -4,6 +4,7 @@
 #include "consensus/view_change.hpp"
 #include "protocol/limits.hpp"
 #include "scenario/scenario.hpp"
+#include "sim/agreed_time.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -47,7 +48,7 @@ class OverlongNewViews : public Scenario {
     stage().run_for(20ms);
 
     // The attacker says no more. One of the others must lead.
-    const Request read = stage().keys.request(1, {ReadNextId{}});
+    const Request read = stage().keys.read_request(1, {ReadMember{}});
     submit(f, TestCluster::gateway_key(1), read);
     EXPECT_TRUE(eventually([&] { return result_of(read).has_value(); }, 3s))
         << "after " << bytes_.size() << " NewViews, the last of "

@@ -11,8 +11,8 @@ class OwnDoorMembers : public Scenario {
 
   std::optional<u32> member_of(const PublicKey& key) { return replica(0).replica()->member_of(key); }
 
-  void give(const OperatorOrder& order) {
-    const Request request = stage().keys.request(order);
+  void give(u64 serial, const NumberedAction& action) {
+    const Request request = stage().keys.request(numbered_command(serial, action));
     submit(0, TestCluster::operator_key(0), request);
     ASSERT_TRUE(eventually([&] { return result_of(request).has_value(); }));
     stage().run_for(1s);
@@ -29,11 +29,11 @@ TEST_F(OwnDoorMembers, EachIsAnAccount) {
 }
 
 TEST_F(OwnDoorMembers, AKeyThatTwoHaveIsChargedToNeither) {
-  give({1, AdmitGateway{2, 0, second}});
+  give(1, AdmitGateway{2, 0, second});
   EXPECT_EQ(member_of(second), Ingress::disputed_keys);
-  give({2, AdmitGateway{2, 0, test_key("later").public_key()}});
+  give(2, AdmitGateway{2, 0, test_key("later").public_key()});
   EXPECT_EQ(member_of(second), 1U);
-  give({3, RevokeGateway{1}});
+  give(3, RevokeGateway{1});
   EXPECT_EQ(member_of(second), std::nullopt);
 }
 

@@ -5,6 +5,7 @@
 #include "protocol/limits.hpp"
 #include "scenario/longest_delay.hpp"
 #include "scenario/stooge.hpp"
+#include "sim/agreed_time.hpp"
 
 namespace keelhold::sim {
 

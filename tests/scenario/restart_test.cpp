@@ -55,8 +55,7 @@ TEST_F(Restarts, ALaggardFetchesEachLargeBlockOnce) {
   begin_with_seat_two_cut_off();
   constexpr u64 files = 200;
   for (u64 file = 0; file < files; ++file) {
-    const Transfer too_early{.id = limits::id_window + 1 + file, .debit = 0, .credit = 1, .amount = 1};
-    submit(0, TestCluster::gateway_key(1), stage().keys.request(1, std::vector<Operation>(1000, too_early)));
+    submit(0, TestCluster::gateway_key(1), idle_transfers(stage().keys, 1, 1000));
     stage().run_for(12ms);
   }
   silence(3);
@@ -161,7 +160,7 @@ TEST_F(Restarts, NoLockOutrunsTheBlocksThatItsVotersHaveOnDisk) {
   });
   drop([](Seat, Seat, const PeerMessage& message) { return is<Progress>(message); });
   for (u64 count = 0; count <= limits::pipeline_depth; ++count) {
-    submit(1, TestCluster::gateway_key(gateway), stage().keys.request(gateway, {ReadAccount{1}}));
+    submit(1, TestCluster::gateway_key(gateway), stage().keys.read_request(gateway, {ReadBalance{1}}));
     stage().run_for(30ms);
   }
   replica(2).runtime().stall_log(10s);

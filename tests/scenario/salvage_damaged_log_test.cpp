@@ -10,13 +10,13 @@ class DamagedSalvages : public Salvages {
  protected:
   void SetUp() override {
     begin();
-    ASSERT_EQ(settle_at_seat_0(order(1, 1)), Outcome::ok);
+    ASSERT_EQ(settle_at_seat_0(order(1, 1)), "ok");
     stage().run_for(100ms);
     log = numbered_name(log_prefix, list_numbered(disk(), log_prefix).value().back());
     const Bytes& bytes = *disk().peek(log);
     end_before = bytes.rend() - std::find_if(bytes.rbegin(), bytes.rend(), [](u8 byte) { return byte != 0; });
     drop([](Seat, Seat to, const PeerMessage&) { return to == 3; });
-    ASSERT_EQ(settle_at_seat_0(saved.emplace(order(2, 900))), Outcome::ok);
+    ASSERT_EQ(settle_at_seat_0(saved.emplace(order(2, 900))), "ok");
     stage().run_for(100ms);
     cut_all_power();
   }
@@ -56,7 +56,7 @@ TEST_F(DamagedSalvages, ABadFirstSectorIsReportedAndHidesNoLaterLock) {
 }
 
 TEST_F(DamagedSalvages, AFailedReadIsReported) {
-  const Bytes amount = encode(saved->order);
+  const Bytes amount = encode(saved->command);
   disk().fail_reads([&](ByteView bytes) { return !std::ranges::search(bytes, amount).empty(); });
   EXPECT_THAT(salvage_from(disks_of({2, 3}), 3).value().descent.flaws,
               testing::Contains(LogFlaw{2, LogFlaw::Kind::unreadable}));

@@ -27,7 +27,7 @@ class HostileSalvages : public Salvages {
 
   void expect_nothing_minted(const Expected<Salvaged>& salvaged) {
     ASSERT_TRUE(keeps_everything(salvaged));
-    EXPECT_EQ(salvaged->ledger.accounts().money(), 4000);
+    EXPECT_EQ(salvaged->ledger.state().counters().money, 4000);
   }
 
   std::optional<Identity> stolen;
@@ -59,7 +59,7 @@ TEST_F(HostileSalvages, AForgedLockAndUnsignedRequestsCountForNothing) {
                    OrderingRecord{Lock{View{9}, block, {vote, vote, vote}}}});
   const auto salvaged = salvage_from(disks_of({liar, honest}));
   expect_nothing_minted(salvaged);
-  EXPECT_EQ(salvaged.value().descent.journal_size, last_header().journal_size);
+  EXPECT_EQ(kept_entries().size(), last_header().journal_size);
 }
 
 // An attacker that moves has, in time, a key of every member of the roster.
@@ -74,7 +74,7 @@ TEST_F(HostileSalvages, ALockThatIsForgedWithAWholeRostersKeysMintsNothing) {
   expect_nothing_minted(salvage_from(disks_of({liar, honest}), honest));
 }
 
-// An honest survivor has locked a block that may have been decided. Another payment has the same id, so
+// An honest survivor has locked a block that may have been decided. Another payment has the same key, so
 // the balance shows which block was followed.
 class RivalLocks : public HostileSalvages {
  protected:
@@ -83,7 +83,7 @@ class RivalLocks : public HostileSalvages {
     const Remains remains = read_remains(stage().cluster(), disks_of({liar, honest})).value();
     chain = follow_trail(stage().cluster(), remains, {}).state->chain();
     saved = batch_in(0, order(1, 900));
-    rival = batch_in(1, stage().keys.request(1, {Transfer{1, 1, 3, 5}}, 0));
+    rival = batch_in(1, order(1, 5));
     forge_log(honest, {OrderingRecord{saved}, OrderingRecord{rival}, lock_on(saved, View{2})});
   }
 
@@ -99,7 +99,7 @@ class RivalLocks : public HostileSalvages {
 
   Expected<Amount> balance(std::optional<Seat> trusted = {}) {
     return salvage_from(disks_of({liar, honest, 3}), trusted).map([](const Salvaged& salvaged) {
-      return salvaged.ledger.accounts()[3].balance;
+      return salvaged.ledger.state().accounts()[3].balance;
     });
   }
 
@@ -112,7 +112,8 @@ class RivalLocks : public HostileSalvages {
     const auto stale = balance(honest);
     ASSERT_FALSE(stale);
     EXPECT_THAT(stale.error().message, HasSubstr("--ignore-seat"));
-    EXPECT_EQ(salvage_from(disks_of({honest, 3}), honest).value().ledger.accounts()[3].balance, 1900U);
+    EXPECT_EQ(salvage_from(disks_of({honest, 3}), honest).value().ledger.state().accounts()[3].balance,
+              1900U);
   }
 
   Chain chain;

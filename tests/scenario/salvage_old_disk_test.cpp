@@ -31,12 +31,12 @@ class SalvagesWithAnOldDisk : public Salvages {
 
   void expect_nothing_minted() {
     const auto refused = salvage_from(disks);
-    ASSERT_FALSE(refused) << "the ledger has " << refused->ledger.accounts().money();
+    ASSERT_FALSE(refused) << "the ledger has " << refused->ledger.state().counters().money;
     EXPECT_THAT(refused.error().message, HasSubstr("seats {1, 2} claim"));
     for (const Seat trusted : {0, 2}) {
       const auto salvaged = salvage_from(disks, trusted);
       ASSERT_TRUE(keeps_everything(salvaged));
-      EXPECT_EQ(salvaged->ledger.accounts().money(), 4000);
+      EXPECT_EQ(salvaged->ledger.state().counters().money, 4000);
     }
   }
 
@@ -53,7 +53,7 @@ TEST_F(SalvagesWithAnOldDisk, ItConfirmsNoCheckpointFromAfterItsHandover) {
   const auto [minting, batch] = minting_block(forged->height() + 1, Epoch{}, forged->chain().tips);
   forged->execute(minting, {batch});
   for (u64 serial = 2; forged->ledger().journal().size() <= last_header().journal_size; ++serial)
-    forged->ledger().execute(OperatorOrder{serial, FundAccount{0, 1}}, forged->chain().header.time);
+    mint_one(*forged, serial);
   while (forged->height() <= last_header().height || forged->chain().last_checkpoint != forged->height())
     forged->execute(Block{.height = forged->height() + 1}, {});
   for (fakes::MemoryFiles* files : attackers_disks())
@@ -87,7 +87,7 @@ TEST_F(SalvagesWithAnOldDisk, ItConfirmsNoLock) {
     forge_log(*attackers_disks()[2 - seat], seat,
               {OrderingRecord{batch}, forged_lock(block, View{9}, chain.terms.roster)});
   const auto refused = salvage_from(disks);
-  ASSERT_FALSE(refused) << "the ledger has " << refused->ledger.accounts().money();
+  ASSERT_FALSE(refused) << "the ledger has " << refused->ledger.state().counters().money;
   EXPECT_THAT(refused.error().message, HasSubstr("nobody signed"));
 }
 
@@ -95,17 +95,16 @@ TEST_F(SalvagesWithAnOldDisk, ItConfirmsNoLock) {
 TEST_F(SalvagesWithAnOldDisk, ItConfirmsNoSegmentBeyondTheLogs) {
   const Remains remains = read_remains(stage().cluster(), disks).value();
   StateMachine state = std::move(follow_trail(stage().cluster(), remains, {}).state.value());
-  for (u64 serial = 1; serial <= stage().cluster().segment_entries(); ++serial)
-    state.ledger().execute(OperatorOrder{serial, FundAccount{0, 1}}, state.chain().header.time);
+  for (u64 serial = 1; serial <= stage().cluster().segment_entries(); ++serial) mint_one(state, serial);
   const SealedSegment segment = state.ledger().journal().take_sealed().at(0);
   for (fakes::MemoryFiles* files : attackers_disks())
     ASSERT_TRUE(fakes::put_segment(stage().cluster(), *files, segment));
   const auto refused = salvage_from(disks);
-  ASSERT_FALSE(refused) << "the ledger has " << refused->ledger.accounts().money();
+  ASSERT_FALSE(refused) << "the ledger has " << refused->ledger.state().counters().money;
   EXPECT_THAT(refused.error().message, HasSubstr("nothing confirms"));
   EXPECT_FALSE(salvage_from(disks, 0));
   std::erase_if(disks, [](const SurvivingDisk& disk) { return disk.seat == 1; });
-  EXPECT_EQ(salvage_from(disks, 0).value().ledger.accounts().money(), 4000);
+  EXPECT_EQ(salvage_from(disks, 0).value().ledger.state().counters().money, 4000);
 }
 
 // No replica's disk is left to show that the attacker's replica in seat 2 was replaced.
@@ -113,7 +112,7 @@ TEST_F(SalvagesWithAnOldDisk, AVaultsDiskCannotPassForAReplicas) {
   const auto [minting, batch] = minting_block(forged->height() + 1, Epoch{}, forged->chain().tips);
   forged->execute(minting, {batch});
   for (u64 serial = 2; forged->ledger().journal().size() <= last_header().journal_size; ++serial)
-    forged->ledger().execute(OperatorOrder{serial, FundAccount{0, 1}}, forged->chain().header.time);
+    mint_one(*forged, serial);
   fakes::MemoryFiles present_vault;
   for (fakes::MemoryFiles* files : {&old, &present_vault})
     ASSERT_TRUE(CheckpointFile::write(*files, forged->height(), forged->snapshot()));
@@ -123,11 +122,11 @@ TEST_F(SalvagesWithAnOldDisk, AVaultsDiskCannotPassForAReplicas) {
   disks.push_back({2, &old, Role::vault});
   disks.push_back({1, &present_vault, Role::vault});
   const auto refused = salvage_from(disks);
-  ASSERT_FALSE(refused) << "the ledger has " << refused->ledger.accounts().money() << ", and "
+  ASSERT_FALSE(refused) << "the ledger has " << refused->ledger.state().counters().money << ", and "
                         << refused->descent.proved_size << " of " << refused->descent.journal_size
                         << " entries are proved";
   EXPECT_THAT(refused.error().message, HasSubstr("nothing confirms"));
-  EXPECT_EQ(salvage_from(disks, 0).value().ledger.accounts().money(), 4000);
+  EXPECT_EQ(salvage_from(disks, 0).value().ledger.state().counters().money, 4000);
 }
 
 }  // namespace

@@ -6,13 +6,13 @@
 namespace keelhold::sim {
 namespace {
 
-// The real protocol throughout, and no key is stolen. Only seat 3 locks a block that pays id 1. The next view
-// decides another, which makes that id void, and the gateway pays by id 2. Then seats 0 and 1 are lost.
+// The real protocol throughout, and no key is stolen. Only seat 3 locks a block that pays key 1. The next
+// view decides another, which cancels that key, and the gateway pays by key 2. Then seats 0 and 1 are lost.
 class VoidAndReplaced : public Salvages {
  protected:
   void SetUp() override {
     begin();
-    ASSERT_EQ(settle_at_seat_0(stage().keys.request(1, {ReadNextId{}})), Outcome::ok);
+    ASSERT_EQ(settle_at_seat_0(stage().keys.read_request(1, {ReadMember{}})), "ok");
     stage().run_for(50ms);
     height = last_header().height + 1;
     // A block's lanes are executed from this seat on.
@@ -25,15 +25,15 @@ class VoidAndReplaced : public Salvages {
     submit((first + 1) % 3, TestCluster::gateway_key(1), payment);
     stage().run_for(10ms);
     drop([](Seat from, Seat to, const PeerMessage&) { return from == 3 || to == 3; });
-    submit(first, TestCluster::gateway_key(1), stage().keys.request(1, {ReadNextId{}}, 2));
+    submit(first, TestCluster::gateway_key(1), call(1, CancelKey{}));
     stage().run_for(10ms);
     log = numbered_name(log_prefix, list_numbered(disk(), log_prefix).value().back());
     hole_begins = log_end();
     ASSERT_TRUE(eventually([&] { return result_of(payment).has_value(); }));
-    ASSERT_EQ(result_of(payment)->operations.at(0).outcome, Outcome::decided_earlier) << "id 1 is void";
+    ASSERT_EQ(outcome_of(payment), "known") << "key 1 is cancelled";
     stage().run_for(50ms);
     hole_ends = log_end();
-    ASSERT_EQ(settle_at_seat_0(order(2, 500)), Outcome::ok);
+    ASSERT_EQ(settle_at_seat_0(order(2, 500)), "ok");
     stage().run_for(50ms);
     cut_all_power();
     ASSERT_EQ(received({0, 1, 2}).value(), 500U);
@@ -56,7 +56,7 @@ class VoidAndReplaced : public Salvages {
 
   Expected<Amount> received(std::initializer_list<Seat> seats, std::optional<Seat> trusted = {}) {
     return salvage_from(disks_of(seats), trusted).map([](const Salvaged& salvaged) {
-      return salvaged.ledger.accounts()[3].balance - 1000;
+      return salvaged.ledger.state().accounts()[3].balance - 1000;
     });
   }
 
@@ -109,8 +109,8 @@ TEST_F(VoidAndReplaced, TrustingTheHonestSeatWithTheOlderLockDoesNotUndoWhatTheO
 TEST_F(VoidAndReplaced, TrustingTheSeatWithTheHoleDoesNotPayTwice) {
   make_hole();
   const Salvaged salvaged = salvage_from(disks_of({2, 3}), 2).value();
-  EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1500U);
-  EXPECT_EQ(salvaged.left_out.transfers.count(1), 1U);
+  EXPECT_EQ(salvaged.ledger.state().accounts()[3].balance, 1500U);
+  EXPECT_EQ(std::ranges::count(salvaged.left_out.calls, KeyDigest{2}, &Call::key), 1);
 }
 
 }  // namespace

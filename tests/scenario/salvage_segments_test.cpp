@@ -6,12 +6,30 @@
 namespace keelhold::sim {
 namespace {
 
+Bytes first_entries(const Bytes& entries, u64 count) {
+  return {entries.data(), &split_entries(entries).at(count - 1).back() + 1};
+}
+
+TEST_F(Salvages, ACallThatTheLastSegmentCutsInTwoIsGivenUpWhole) {
+  begin();
+  ASSERT_EQ(settle_at_seat_0(order(1, 5)), "ok");
+  const std::vector<CallOperation> batch(stage().cluster().segment_entries(), MakeTransfer{1, 3, 1});
+  const GatewayRequest cut = stage().keys.request(1, batch);
+  ASSERT_EQ(settle_at_seat_0(cut), "ok");
+  stage().run_for(2s);
+  cut_all_power();
+  Salvaged salvaged = salvage_from(disks_of({1}, Role::vault), 1).value();
+  EXPECT_EQ(kept_entries().size(), 1U);
+  EXPECT_EQ(execute_in(salvaged.ledger, cut), Disposition::executed);
+  expect_paid_once(salvaged, cut, 1005 + batch.size());
+}
+
 TEST_F(Salvages, VaultsAloneGiveEverySealedSegment) {
   begin();
-  ASSERT_EQ(settle_at_seat_0(order(20'000, 5)), Outcome::ok);
-  ASSERT_EQ(settle_at_seat_0(stage().keys.request(OperatorOrder{1, FundAccount{3, 10}}),
+  ASSERT_EQ(settle_at_seat_0(order(1, 5)), "ok");
+  ASSERT_EQ(settle_at_seat_0(stage().keys.request(numbered_command(1, FundAccount{3, 10})),
                              TestCluster::operator_key(0)),
-            Outcome::ok);
+            "ok");
   pay_for(100ms);
   stage().run_for(2s);
   cut_all_power();
@@ -19,9 +37,11 @@ TEST_F(Salvages, VaultsAloneGiveEverySealedSegment) {
       last_header().journal_size / stage().cluster().segment_entries() * stage().cluster().segment_entries();
   EXPECT_THAT(salvage_from(disks_of({1}, Role::vault)).error().message, HasSubstr("nothing confirms"));
   auto salvaged = salvage_from(disks_of({1, 2}, Role::vault), 1).value();
-  EXPECT_EQ(salvaged.descent.journal_size, sealed_entries);
+  EXPECT_EQ(kept_entries().size(), sealed_entries);
+  EXPECT_GT(salvaged.ledger.state().books()[0].last_id, last_header().journal_size)
+      << "no lost id comes again";
   EXPECT_EQ(salvaged.descent.proved_size, 0U);
-  expect_paid_once(salvaged, order(20'000, 5), 1015);
+  expect_paid_once(salvaged, order(1, 5), 1015);
 }
 
 TEST_F(Salvages, VaultsThatAreAheadOfTheOnlyLogCarryItOn) {
@@ -43,10 +63,10 @@ TEST_F(Salvages, VaultsThatAreAheadOfTheOnlyLogCarryItOn) {
   // That made no use of the log. If its own seat has the segments, they carry on from the middle of one.
   ASSERT_NE(behind % stage().cluster().segment_entries(), 0U);
   ASSERT_TRUE(keeps_everything(salvage_from(disks_of({0, 1, 2}))));
-  Bytes sealed = entries;
-  sealed.resize(sealed.size() -
-                sealed.size() % (stage().cluster().segment_entries() * JournalEntry::encoded_bytes));
-  ASSERT_GT(sealed.size() / JournalEntry::encoded_bytes, behind + 32);
+  const u64 sealed_entries =
+      kept_entries().size() - kept_entries().size() % stage().cluster().segment_entries();
+  ASSERT_GT(sealed_entries, behind + 32);
+  const Bytes sealed = first_entries(entries, sealed_entries);
   for (SurvivingDisk& disk : disks) disk.seat = 3;
   ASSERT_TRUE(salvage_from(disks, 3));
   EXPECT_TRUE(std::ranges::mismatch(sealed, entries).in1 == sealed.end());
@@ -55,23 +75,23 @@ TEST_F(Salvages, VaultsThatAreAheadOfTheOnlyLogCarryItOn) {
 // No log gives the segment's root, and the damaged entry obeys the ledger's rules.
 TEST_F(Salvages, ATrustedSeatsDamagedSegmentIsNeitherBelievedNorPassedOver) {
   begin();
-  ASSERT_EQ(settle_at_seat_0(order(1, 1)), Outcome::ok);
+  ASSERT_EQ(settle_at_seat_0(order(1, 1)), "ok");
   pay_for(100ms);
   stage().run_for(2s);
   cut_all_power();
-  ASSERT_EQ(salvage_from(disks_of({1}, Role::vault), 1).value().ledger.accounts()[3].balance, 1001U);
+  ASSERT_EQ(salvage_from(disks_of({1}, Role::vault), 1).value().ledger.state().accounts()[3].balance, 1001U);
   const TreeShape shape(stage().cluster());
-  Bytes forged(entries.data(), entries.data() + shape.segment_entries() * JournalEntry::encoded_bytes);
-  JournalEntry entry = decode<JournalEntry>(ByteView(forged).first(JournalEntry::encoded_bytes)).value();
+  Bytes forged = first_entries(entries, shape.segment_entries());
+  Entry entry = kept_entries().at(0);
   entry.amount ^= 256;
-  encode_at(forged.data(), entry);
+  std::ranges::copy(encode_entry(entry), forged.begin());
   ObjectContents contents = segment_contents(shape, 0, forged).value();
   derive_rows(shape, contents);
   machines(1).store().put(fakes::segment_file(machines(1).store(), 0).value(),
                           encode_object(shape, contents));
   const auto expect_refused = [&](const std::vector<SurvivingDisk>& disks) {
     const auto salvaged = salvage_from(disks, 1);
-    ASSERT_FALSE(salvaged) << "account 3 has " << salvaged->ledger.accounts()[3].balance;
+    ASSERT_FALSE(salvaged) << "account 3 has " << salvaged->ledger.state().accounts()[3].balance;
     EXPECT_THAT(salvaged.error().message, HasSubstr("no intact segment 0"));
   };
   std::vector<SurvivingDisk> disks = disks_of({1}, Role::vault);

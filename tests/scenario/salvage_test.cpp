@@ -49,7 +49,7 @@ TEST_F(Salvages, ABlockThatTheSurvivorsOnlyLockedIsKept) {
     return to >= 2 && (is<Commit>(message) || is<Attestation>(message) || is<Blocks>(message));
   });
   const GatewayRequest request = order(1, 7);
-  ASSERT_EQ(settle_at_seat_0(request), Outcome::ok);
+  ASSERT_EQ(settle_at_seat_0(request), "ok");
   ASSERT_LT(std::max(report(2).journal_size, report(3).journal_size), last_header().journal_size);
   cut_all_power();
   auto salvaged = salvage_from(disks_of({2, 3}));
@@ -61,9 +61,9 @@ TEST_F(Salvages, ABlockThatTheSurvivorsOnlyLockedIsKept) {
 TEST_F(Salvages, GatewaysKeepTheKeysThatTheOperatorsGaveThem) {
   begin();
   const PublicKey key = test_key("later").public_key();
-  for (const OperatorOrder& given :
-       {OperatorOrder{1, AdmitGateway{2, 1, key}}, OperatorOrder{2, RevokeGateway{1}}}) {
-    ASSERT_EQ(settle_at_seat_0(stage().keys.request(given), TestCluster::operator_key(0)), Outcome::ok);
+  for (const NumberedCommand& given :
+       {numbered_command(1, AdmitGateway{2, 1, key}), numbered_command(2, RevokeGateway{1})}) {
+    ASSERT_EQ(settle_at_seat_0(stage().keys.request(given), TestCluster::operator_key(0)), "ok");
   }
   cut_all_power();
   const auto salvaged = salvage_from(disks_of({0, 3}));
@@ -72,13 +72,26 @@ TEST_F(Salvages, GatewaysKeepTheKeysThatTheOperatorsGaveThem) {
   EXPECT_FALSE(salvaged->ledger.gateway(1));
 }
 
+TEST_F(Salvages, IdsLeapEvenIfNothingThatSurvivedHasATime) {
+  prepare(calm_plan({.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000}}, 16min));
+  drop([](Seat, Seat, const PeerMessage& message) { return is<Proposal>(message); });
+  stage().run_for(1s);
+  cut_all_power();
+  const auto salvaged = salvage_from(disks_of({0, 3}));
+  ASSERT_TRUE(salvaged) << salvaged.error().message;
+  ASSERT_TRUE(kept_entries().empty());
+  ASSERT_EQ(split_entries(entries).size(), stage().cluster().genesis().opening.gateways);
+  for (const ByteView entry : split_entries(entries))
+    EXPECT_EQ(decode_entry(entry).value().amount, 999'999'999'999'999U);
+}
+
 TEST_F(Salvages, TakeALedgerWithFutureDatesAndWithItsTimeSetBack) {
   begin();
   const Time future = stage().now() + 1000h;
   u64 serial = 0;
   for (const Time time : {future, stage().now(), future}) {
-    const Request request = stage().keys.request(OperatorOrder{++serial, SetTime{time}});
-    ASSERT_EQ(settle_at_seat_0(request, TestCluster::operator_key(0)), Outcome::ok);
+    const Request request = stage().keys.request(numbered_command(++serial, SetTime{time}));
+    ASSERT_EQ(settle_at_seat_0(request, TestCluster::operator_key(0)), "ok");
     pay_for(100ms);
   }
   cut_all_power();

@@ -4,6 +4,8 @@
 
 #include <gmock/gmock.h>
 
+#include "audit/any_entry.hpp"
+#include "audit/replay.hpp"
 #include "disaster/salvage.hpp"
 #include "execution/state_machine.hpp"
 #include "scenario/scenario.hpp"
@@ -37,6 +39,14 @@ class Salvages : public Scenario {
     return disks;
   }
 
+  std::vector<SurvivingDisk> disks_and_witnesses_of(std::initializer_list<Seat> seats) {
+    std::vector<SurvivingDisk> disks = disks_of(seats);
+    for (const Seat seat : seats) {
+      for (const auto& host : machines(seat).hosts()) disks.push_back({seat, &host->witness().files});
+    }
+    return disks;
+  }
+
   Expected<Salvaged> salvage_from(const std::vector<SurvivingDisk>& disks, std::optional<Seat> trusted = {},
                                   const LockChoices& locks = {}) {
     entries.clear();
@@ -46,8 +56,27 @@ class Salvages : public Scenario {
                               append(*segment.entries);
                               return Expected<>{};
                             });
-    if (salvaged) append(salvaged->ledger.journal().tail_entries());
+    if (!salvaged) return salvaged;
+    append(salvaged->ledger.journal().tail_entries());
+    expect_clean_audit();
     return salvaged;
+  }
+
+  void expect_clean_audit() {
+    Replay replay(stage().cluster().genesis().opening);
+    for (const ByteView entry : split_entries(entries)) {
+      const auto applied = replay.apply(entry);
+      ASSERT_TRUE(applied) << applied.error().message;
+    }
+    EXPECT_TRUE(replay.check_end());
+  }
+
+  // The recovered journal, without the void ids with which it ends unless it is Complete.
+  std::vector<Entry> kept_entries() const {
+    std::vector<Entry> kept;
+    for (const ByteView entry : split_entries(entries)) kept.push_back(decode_entry(entry).value());
+    while (!kept.empty() && kept.back().type() == EntryType::void_ids) kept.pop_back();
+    return kept;
   }
 
   // Of all that any replica has executed, and so of all that any gateway was told.
@@ -60,35 +89,56 @@ class Salvages : public Scenario {
   testing::AssertionResult keeps_everything(const Expected<Salvaged>& salvaged) {
     if (!salvaged) return testing::AssertionFailure() << salvaged.error().message;
     const BlockHeader header = last_header();
-    const std::size_t bytes = header.journal_size * JournalEntry::encoded_bytes;
-    if (entries.size() >= bytes && tree_of(ByteView(entries).first(bytes)).root() == header.journal_root)
+    const MerkleTree tree = tree_of(entries);
+    if (tree.size() >= header.journal_size && tree.root(header.journal_size) == header.journal_root)
       return testing::AssertionSuccess();
     return testing::AssertionFailure()
            << salvaged->descent.journal_size << " entries do not begin with the " << header.journal_size;
   }
 
   // Gateway 1 is otherwise idle, and may spend from account 1.
-  GatewayRequest order(TransferId id, Amount amount) {
-    return stage().keys.request(1, {Transfer{id, 1, 3, amount}}, id);
+  GatewayRequest call(u8 key, const CallOperation& operation, TransferId read_to = 0) {
+    return stage().keys.body_request(
+        1, {{{.book = 1, .key = {key}, .read_to = read_to, .operations = {operation}}}});
   }
 
-  GatewayRequest order_in(SessionNumber session, const Operation& operation, Origin after = 0) {
-    GatewayRequest request = stage().keys.request(1, {operation});
-    request.order.session = session;
-    request.order.after = after;
-    request.signature = stage().cluster().sign(TestCluster::gateway_key(1), digest_of(request.order));
-    return request;
+  GatewayRequest order(u8 key, Amount amount) { return call(key, MakeTransfer{1, 3, amount}); }
+
+  // Of a request that has been answered: its verdict, or else why it has none.
+  std::string_view outcome_of(const Request& request) const {
+    const auto outcome = [](const auto& one) {
+      return one.disposition == Disposition::executed ? to_string(one.verdict) : to_string(one.disposition);
+    };
+    const Result result = result_of(request).value();
+    if (const OperatorResult* given = result.for_operator()) return outcome(*given);
+    const GatewayResult& answer = *result.for_gateway();
+    return outcome(answer.calls.empty() ? CallResult{answer.disposition} : answer.calls[0]);
   }
 
-  Outcome settle_at_seat_0(const Request& request, const SigningKey& key = TestCluster::gateway_key(1)) {
+  std::string_view settle_at_seat_0(const Request& request,
+                                    const SigningKey& key = TestCluster::gateway_key(1)) {
     submit(0, key, request);
     EXPECT_TRUE(eventually([&] { return result_of(request).has_value(); }));
-    return result_of(request).value().operations.at(0).outcome;
+    return outcome_of(request);
+  }
+
+  Disposition execute_in(Ledger& ledger, const GatewayRequest& request) {
+    const auto body = decode<CommandBody>(request.command.body).value();
+    GatewayResult result;
+    ledger.clearing().begin_block(stage().now(), stage().now(), {});
+    // As a retry, and not as a copy.
+    ledger.clearing().execute(request.command, &body, digest_of(order(0, 0).command), result);
+    return result.calls.at(0).disposition;
   }
 
   void expect_paid_once(Salvaged& salvaged, const GatewayRequest& request, Amount balance) {
-    EXPECT_EQ(salvaged.ledger.execute(request.order, stage().now()).at(0).outcome, Outcome::decided_earlier);
-    EXPECT_EQ(salvaged.ledger.accounts()[3].balance, balance);
+    EXPECT_EQ(execute_in(salvaged.ledger, request), Disposition::known);
+    EXPECT_EQ(salvaged.ledger.state().accounts()[3].balance, balance);
+  }
+
+  static void mint_one(StateMachine& state, u64 serial) {
+    state.ledger().clearing().execute(numbered_command(serial, FundAccount{0, 1}));
+    state.ledger().append_written();
   }
 
   void forge_log(fakes::MemoryFiles& disk, Seat seat, const std::vector<LogRecord>& records) {
@@ -117,8 +167,8 @@ class Salvages : public Scenario {
 
   // The next block, in which money appears that no operator has signed for.
   std::pair<Block, SharedBatch> minting_block(Height height, Epoch epoch, const Tips& tips) {
-    const SharedBatch batch =
-        make_batch(header_after(epoch, tip_in(tips, {})), {OperatorRequest{{1, FundAccount{0, 1'000'000}}}});
+    const SharedBatch batch = make_batch(header_after(epoch, tip_in(tips, {})),
+                                         {NumberedRequest{numbered_command(1, FundAccount{0, 1'000'000})}});
     Block block{.epoch = epoch, .height = height, .tips = tips};
     raise_tips(block.tips, {batch->tip()});
     return {block, batch};

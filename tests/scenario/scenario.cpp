@@ -21,16 +21,17 @@ void Scenario::begin(Seat seats, Duration period, GatewayId gateways) {
 void Scenario::begin(const Plan& plan) {
   prepare(plan);
   stage().run_for(1s);
-  KEELHOLD_ASSERT(member().gateway()->is_started() && world().leader() == 0);
+  KEELHOLD_ASSERT(member().is_started() && world().leader() == 0);
 }
 
-void Scenario::begin_with_doors(Duration period, GatewayId gateways) {
+void Scenario::begin_with_doors(Duration period, GatewayId gateways, u64 ring) {
   const Opening opening{.accounts = 4, .gateways = gateways, .institutions = 2, .balance = 1000};
   Plan plan = calm_plan({.opening = opening, .door_hosts = 2}, period);
   plan.wardens.doors = 1;
+  plan.shape.remembered_calls = ring;
   prepare(plan);
   const bool has_started = eventually([&] {
-    return std::ranges::all_of(world().members, [](const auto& one) { return one->gateway()->is_started(); });
+    return std::ranges::all_of(world().members, [](const auto& one) { return one->is_started(); });
   });
   KEELHOLD_ASSERT(has_started);
   stage().run_for(5s);
@@ -94,7 +95,7 @@ void Scenario::order_blocks_through(Height height) {
   constexpr GatewayId gateway = 1;
   while (report(1).executed < height) {
     const Height before = report(1).executed;
-    submit(1, TestCluster::gateway_key(gateway), stage().keys.request(gateway, {ReadAccount{1}}));
+    submit(1, TestCluster::gateway_key(gateway), stage().keys.read_request(gateway, {ReadBalance{1}}));
     ASSERT_TRUE(eventually([&] { return report(1).executed > before; }));
     stage().run_for(30ms);
   }
@@ -136,7 +137,7 @@ testing::AssertionResult Scenario::settles() {
   if (!eventually([&] { return member().is_answered(never); })) {
     return testing::AssertionFailure() << "a request is unanswered" << world().describe_seats();
   }
-  const auto checked = read_journal(stage(), 60s).and_then([&](const std::vector<JournalEntry>& journal) {
+  const auto checked = read_journal(stage(), 60s).and_then([&](const std::vector<Entry>& journal) {
     return check_record(world().plan.shape.opening, world().record, journal);
   });
   return checked ? testing::AssertionSuccess() : testing::AssertionFailure() << checked.error().message;

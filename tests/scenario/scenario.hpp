@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "sim/payments.hpp"
 #include "sim/world.hpp"
 
 namespace keelhold::sim {
@@ -21,7 +22,7 @@ class Scenario : public testing::Test {
   void begin(const Plan& plan);
   // With one door's process for each seat, as a cluster has by default. Scripts about ordering do without, so
   // that a seat is one process and one lane.
-  void begin_with_doors(Duration period = 16min, GatewayId gateways = 2);
+  void begin_with_doors(Duration period = 16min, GatewayId gateways = 2, u64 ring = limits::remembered_calls);
   // Returns before any process has started.
   void prepare(const Plan& plan);
   void TearDown() override;

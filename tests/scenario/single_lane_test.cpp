@@ -10,7 +10,8 @@ class SingleLanes : public Scenario {
   void read_through(const std::vector<Seat>& doors, int rounds) {
     for (int round = 0; round < rounds; ++round) {
       for (const Seat door : doors)
-        submit(door, TestCluster::gateway_key(1), stage().keys.request(1, {ReadAccount{next_account_++}}));
+        submit(door, TestCluster::gateway_key(1),
+               stage().keys.read_request(1, {ReadBalance{next_account_++}}));
       stage().run_for(3ms);
     }
   }

@@ -86,9 +86,9 @@ TEST_F(SlowRebuilds, ASuccessorIsSuppliedByPeersThatHaveNoTimeForBackgroundWork)
 TEST_F(SlowRebuilds, ASlowClusterLeavesASuccessorLittleToReplay) {
   begin_with_period(16min);
   constexpr GatewayId gateway = 1;
-  const std::vector<Operation> reads(600, ReadAccount{1});  // count as much as 50 requests
+  const std::vector<LedgerRead> reads(600, ReadBalance{1});  // count as much as 50 requests
   for (int block = 0; block < 600; ++block) {
-    submit(1, TestCluster::gateway_key(gateway), stage().keys.request(gateway, reads));
+    submit(1, TestCluster::gateway_key(gateway), stage().keys.read_request(gateway, reads));
     stage().run_for(100ms);
   }
   ASSERT_GE(report(1).executed, Height{600});

@@ -1,4 +1,3 @@
-#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/held_seats.hpp"
 
@@ -41,8 +40,8 @@ class StarvedLeader : public Scenario {
   }
 
   void starve() {
-    std::vector<Request> full(4, stage().keys.request(stranger, std::vector<Operation>(1024, Transfer{})));
-    full.push_back(stage().keys.request(stranger, std::vector<Operation>(480, Transfer{})));
+    std::vector<Request> full(4, idle_transfers(stage().keys, stranger, 1024));
+    full.push_back(idle_transfers(stage().keys, stranger, 480));
     // Without the leader's summary, nothing is certified until seat 1 lists it. So all goes into one block.
     holds_summaries_ = true;
     for (std::size_t bytes = 0, turn = 0; bytes <= limits::seat_bytes; ++turn) {
@@ -68,7 +67,8 @@ class StarvedLeader : public Scenario {
 
  private:
   void send_small_batch(ForgedDoor& door) {
-    const SharedBatch batch = door.lane.append(Epoch{}, {stage().keys.request(stranger, {ReadNextId{}})});
+    const SharedBatch batch =
+        door.lane.append(Epoch{}, {stage().keys.read_request(stranger, {ReadMember{}})});
     tell(door.process.node, ~SeatBits(), OrderingMessage(batch));
   }
 
@@ -87,10 +87,7 @@ TEST_F(StarvedLeader, IsNotDeposedIfTheSeatThatItAsksIsSilent) {
   ignores_fetches = true;
   starve();
   ASSERT_EQ(first_asked, faulty);
-  {
-    const KnownBug known("S40");
-    EXPECT_EQ(world().leader(), leader);
-  }
+  EXPECT_EQ(world().leader(), leader);
   EXPECT_TRUE(settles());
 }
 

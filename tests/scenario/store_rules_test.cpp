@@ -102,7 +102,7 @@ TEST_F(Stores, AnAttackerThatTakesEveryVaultInTurnAddsAndChangesNothing) {
     ASSERT_TRUE(becomes_whole(seat, lease()));
     stage().run_for(1s);
   }
-  const std::vector<JournalEntry> journal = read_journal(stage(), 60s).value();
+  const std::vector<Entry> journal = read_journal(stage(), 60s).value();
   for (Seat seat = 0; seat < 4; ++seat) {
     EXPECT_TRUE(still_has(seat, before[seat]));
     EXPECT_TRUE(holds_history(stage().cluster(), store(seat), journal));
@@ -198,6 +198,27 @@ TEST_F(Stores, AnEmptiedOneIsReportedAndRefillsWhileItsSeatVotes) {
   heal();
   EXPECT_TRUE(becomes_whole(1));
   EXPECT_FALSE(has_alarm(1, "history_lost"));
+}
+
+TEST_F(Stores, AVaultThatStartsAfterAFileVanishedNeverCallsHistoryCompleteWithoutIt) {
+  begin_with_segments(70);
+  const std::vector<std::pair<ObjectKind, NodeId>> objects{{ObjectKind::segment, {0, 21}},
+                                                           {ObjectKind::page, {1, 9}},
+                                                           {ObjectKind::index, {2, 1}},
+                                                           {ObjectKind::segment, {0, world().sealed() - 1}}};
+  for (const auto& [kind, node] : objects) {
+    const std::string file = newest_file(store(1), kind, node).value();
+    const Incarnation last = status(1).vaults.back().incarnation;
+    for (const auto& room : vaults(1)) room.host->crash(room.bay, "it crashed");
+    ASSERT_TRUE(store(1).remove(file));
+    set_full(1, true);
+    ASSERT_TRUE(
+        eventually([&] { return !status(1).vaults.empty() && status(1).vaults[0].incarnation > last; }));
+    EXPECT_TRUE(holds_throughout(10s, [&] { return !status(1).history_complete; })) << file;
+    set_full(1, false);
+    ASSERT_TRUE(
+        eventually([&] { return status(1).history_complete && store(1).peek(file) != nullptr; }, 2 * period));
+  }
 }
 
 TEST_F(Stores, TheScrubRepairsASegmentThatIsDamagedInEverySeatAndKeepsTheDamagedFiles) {

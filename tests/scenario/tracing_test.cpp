@@ -16,15 +16,16 @@ TEST_F(Tracing, TheStagesOfATransferAddUpToItsWait) {
   for (int paid = 0; paid < 100; ++paid) {
     const Time called = member().runtime()->now();
     bool is_answered = false;
-    const auto done = [&](std::span<const TransferReply> replies) {
+    const auto done = [&](const PayAnswer& /*answer*/) {
       is_answered = true;
-      const auto& trace = replies.back().trace;
+      const auto trace = member().gateway()->trace_of_call(called);
       if (!trace) return;
       ++traced;
       EXPECT_EQ(trace->total(), member().runtime()->now() - called);
       for (std::size_t stage = 0; stage < stage_count; ++stage) sum.stages[stage] += trace->stages[stage];
     };
-    ASSERT_TRUE(member().gateway()->transfer(std::array{Payment{0, 1, 1}}, never, done));
+    member().gateway()->payer(0)->pay({.key = std::to_string(paid), .operations = {Payment{0, 1, 1}}}, never,
+                                      done);
     member().runtime()->wake();
     ASSERT_TRUE(eventually([&] { return is_answered; }));
   }

@@ -4,6 +4,7 @@
 #include "consensus/view_change.hpp"
 #include "scenario/longest_delay.hpp"
 #include "scenario/scenario.hpp"
+#include "sim/agreed_time.hpp"
 
 namespace keelhold::sim {
 namespace {

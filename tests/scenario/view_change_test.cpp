@@ -90,7 +90,7 @@ class LateLeaders : public Scenario {
     for (Seat round = 0; round < 400; ++round) {
       for (Seat door = 1; door < 4; ++door) {
         submit(door, TestCluster::gateway_key(1),
-               stage().keys.request(1, {ReadAccount{u64{4} * round + door}}));
+               stage().keys.read_request(1, {ReadBalance{u64{4} * round + door}}));
       }
       stage().run_for(4ms);
     }
@@ -145,7 +145,7 @@ class HonestLeaders : public Scenario {
  protected:
   void read_through_each_door_in_turn(u64 reads, Duration gap) {
     for (u64 read = 0; read < reads; ++read) {
-      submit(read % 4, TestCluster::gateway_key(1), stage().keys.request(1, {ReadAccount{read}}));
+      submit(read % 4, TestCluster::gateway_key(1), stage().keys.read_request(1, {ReadBalance{read}}));
       stage().run_for(gap);
     }
   }
@@ -166,6 +166,59 @@ TEST_F(HonestLeaders, OneStaysThoughEveryDiskIsSlow) {
   const View settled = report(1).view;
   read_through_each_door_in_turn(1000, 4ms);
   EXPECT_EQ(report(1).view, settled);
+}
+
+// A complaint stands until the view or the epoch ends, so the two need not be behind at the same time.
+TEST_F(HonestLeaders, OneStaysThoughItsFollowersFallBehindInTurn) {
+  begin();
+  stage().run_for(1s);  // for the bound to settle
+  for (const Seat laggard : {2, 3}) {
+    // It misses the proposals beyond its window, and stays behind for a second.
+    FakeRuntime& slow = replica(laggard).runtime();
+    const fakes::RuntimeOptions usual = slow.options();
+    slow.stall_execution(250ms);
+    slow.options().shortest_job = slow.options().longest_job = 5ms;
+    for (u64 read = 0; read < 500; ++read, stage().run_for(4ms)) {
+      // Enough for a block to be executed in a job.
+      const std::vector<LedgerRead> reads(8, ReadBalance{1000 * u64{laggard} + read});
+      submit(1, TestCluster::gateway_key(1), stage().keys.read_request(1, reads));
+      if (read == 250) slow.options() = usual;
+      if (read == 60) {
+        ASSERT_GT(report(1).executed, report(laggard).executed + 4 * limits::pipeline_depth);
+      }
+    }
+  }
+  EXPECT_EQ(report(1).view, View{});
+  EXPECT_TRUE(settles());
+}
+
+// As when two processes have dialled each other at once.
+TEST_F(HonestLeaders, OneStaysWhenANewLinkClosesButNotWhenAnOldOneDoes) {
+  begin();
+  const auto close_all_links = [&](Duration then) {
+    stage().network.reset_links([](const FakeNode& /*one*/, const FakeNode& /*other*/) { return true; });
+    stage().run_for(then);
+  };
+  close_all_links(200ms);
+  const View view = report(1).view;
+  EXPECT_GT(view, View{});
+  close_all_links(1s);
+  EXPECT_EQ(report(1).view, view);
+}
+
+TEST_F(HonestLeaders, OneMakesHalfAsManyBlocksWhileSyncsAreSlow) {
+  begin();
+  const auto blocks_a_second = [&](Duration sync, Duration settling) {
+    for (Seat seat = 0; seat < 4; ++seat) replica(seat).runtime().options().log_sync = sync;
+    read_through_each_door_in_turn(settling / 20ms, 20ms);
+    read_through_each_door_in_turn(400, 250us);  // until the lanes are steady
+    const Height before = report(1).executed;
+    read_through_each_door_in_turn(1000, 250us);
+    return 4 * static_cast<double>(report(1).executed.value - before.value);
+  };
+  EXPECT_NEAR(blocks_a_second(2ms, 2s), 250, 25);
+  EXPECT_NEAR(blocks_a_second(0ms, 14s), 500, 50);
+  EXPECT_EQ(report(1).view, View{});
 }
 
 TEST_F(ViewChanges, ABlockLockedAtOneReplicaSurvives) {
@@ -352,7 +405,7 @@ TEST_F(ViewChanges, NorDoesOneThatHasCaughtUpSince) {
   const Height missed = next_from<Proposal>(0).value().block.height;
   ASSERT_TRUE(eventually([&] { return report(2).executed == missed && report(3).executed == missed; }));
   drop(keeps_the_proposal_to_seat_one);
-  submit(2, TestCluster::gateway_key(1), stage().keys.request(1, {ReadAccount{1}}));
+  submit(2, TestCluster::gateway_key(1), stage().keys.read_request(1, {ReadBalance{1}}));
   const Proposal first = next_from<Proposal>(0).value();
   ASSERT_EQ(next_from<Prepare>(1).value().ballot.height, missed + 1);
   ASSERT_LT(report(1).executed, missed);

@@ -1,4 +1,4 @@
-// Attacks on the rule that a batch is certified once f + 1 seats have seen it certified.
+// Attacks through the dates and the leases of summaries.
 
 #include "consensus/cut.hpp"
 #include "consensus/view_change.hpp"
@@ -7,8 +7,7 @@
 namespace keelhold::sim {
 namespace {
 
-// Seat 0 leads, and is hostile. It quotes its own summary with an old time, seat 1's newest, and an old one
-// of seat 2. Seat 1 alone is shown a lease that is about to end, so that it vouches.
+// Seat 0 leads, and is hostile. It proposes all that it should, and gives every block the same date.
 class BackdatingLeaders : public Scenario {
  protected:
   // The most by which an executed block is dated before it was proposed.
@@ -17,60 +16,24 @@ class BackdatingLeaders : public Scenario {
     EXPECT_TRUE(settles());
     stage().run_for(1s);
     Process& process = take_over(0);
-    process.hooks.send_to_peer = [=, this, &process](PeerId peer, const PeerMessage& message) {
-      const FakeNode* to = process.node().peer(peer);
-      if (to == nullptr || is<Reminder>(message)) return;
-      const auto* summary = as<SharedSummary>(message);
-      if (summary == nullptr || to->lease().terms.seat != 1 || to->lease().terms.role != Role::replica)
-        return process.node().send_to(peer, message);
-      Process& listener = replica(1);
-      if (stage().now() >= renew_at_) {
-        renew_at_ = stage().now() + 2s;
-        identity_ = stage().keys.identity(0, Role::replica, seated(0), stage().now() + 14s - lease());
-        listener.replica()->on_peer_down(link_);
-        listener.replica()->on_peer_up(--link_, identity_->lease);
-      }
-      const Summary& said = (*summary)->summary;
-      listener.replica()->on_peer_message(link_,
-                                          OrderingMessage(std::make_shared<const SignedSummary>(
-                                              said, identity_->endorse(stage().cluster(), digest_of(said)))));
-      listener.runtime().wake();
-    };
-    stage().run_for(500ms);
     const Time frozen = stage().now();
-    height_ = report(1).executed;
-    process.hooks.from_peer = [=, this, &process](PeerId, PeerMessage& message) {
-      const auto* summary = as<SharedSummary>(message);
-      if (summary == nullptr) return !is<Reminder>(message);
-      const Seat author = (*summary)->endorsement.seat();
-      if (author == 2 && !stale_) stale_ = *summary;
-      if (author != 1 || !stale_) return false;
-      const Cluster& cluster = stage().cluster();
-      Summary own = (*summary)->summary;
-      own.time = frozen;
-      const Summaries quoted{
-          std::make_shared<const SignedSummary>(own, process.identity().endorse(cluster, digest_of(own))),
-          *summary, stale_};
-      const Tips tips = certified_tips(cluster, quoted);
-      if (!advances(tips, proposed_)) return false;
-      raise_tips(proposed_, tips);
-      const Block block{own.epoch, ++height_, agreed_time(cluster, quoted), 0, 1, tips};
-      blocks_[block.height] = {block, stage().now()};
-      const Proposal proposal{
-          View{}, block, quoted,
-          process.identity().endorse(cluster, digest_of(ballot_of(View{}, block))).signature};
-      for (const PeerId peer : process.node().peers()) {
-        if (process.node().peer(peer)->lease().terms.role == Role::replica)
-          process.node().send_to(peer, OrderingMessage(proposal));
-      }
-      return false;
+    process.hooks.send_to_peer = [=, this, &process](PeerId peer, const PeerMessage& message) {
+      const auto* honest = as<Proposal>(message);
+      if (is<Prepare>(message)) return;
+      if (honest == nullptr) return process.node().send_to(peer, message);
+      Block block = honest->block;
+      block.time = frozen;
+      blocks_.try_emplace(block.height, block, stage().now());
+      const Signature vote =
+          stage().cluster().sign(process.identity().key, digest_of(ballot_of(honest->view, block)));
+      process.node().send_to(peer, OrderingMessage(Proposal{honest->view, block, honest->summaries, vote}));
     };
     stage().run_for(200ms);
     const u64 entries = report(2).journal_size;
     u64 step = 0;
     for (const Time end = stage().now() + 10s; stage().now() < end; stage().run_for(1ms)) {
       // A read in every millisecond keeps the summaries coming, as real load does.
-      const Request read = stage().keys.request(1, {ReadAccount{step}});
+      const Request read = stage().keys.read_request(1, {ReadBalance{step}});
       inject(process, TestCluster::gateway_key(1).public_key(), read);
       if (step++ % 100 == 0) pay();
       if (report(2).view != View{}) break;
@@ -85,17 +48,12 @@ class BackdatingLeaders : public Scenario {
   }
 
   std::map<Height, std::pair<Block, Time>> blocks_;
-  std::optional<Identity> identity_;
-  PeerId link_ = ~PeerId{0} - 1;
-  SharedSummary stale_;
-  Tips proposed_;
-  Height height_;
-  Time renew_at_;
 };
 
 TEST_F(BackdatingLeaders, GainNoMoreThanClocksMayDiffer) {
-  // A summary takes a moment to reach the leader.
-  EXPECT_LT(in_seconds(backdating()), in_seconds(lease_margin + beat));
+  const Duration gained = backdating();
+  EXPECT_LE(gained, 5s);
+  EXPECT_GT(gained, 4s) << "it was deposed for something else";
   EXPECT_NE(report(2).view, View{});
 }
 

@@ -56,7 +56,7 @@ class WithdrawnSummaries : public Scenario {
   }
 
   SharedBatch batch_after(const Tip& parent) {
-    return make_batch(header_after(Epoch{}, parent), {stage().keys.request(1, {ReadNextId{}})});
+    return make_batch(header_after(Epoch{}, parent), {stage().keys.read_request(1, {ReadMember{}})});
   }
 
   void on_proposal(const Proposal& proposal) {

@@ -56,13 +56,13 @@ class WrongClocks : public Scenario {
     });
   }
 
-  Outcome order(const OperatorOrder& order) {
+  bool order(const NumberedCommand& order) {
     const Request request = stage().keys.request(order);
     world().record.signed_serials.insert(order.serial);
     EXPECT_TRUE(eventually([&] { return machines(0).is_voting(); }));
     submit(0, TestCluster::operator_key(0), request);
     EXPECT_TRUE(eventually([&] { return result_of(request).has_value(); }));
-    return result_of(request).value().operations.at(0).outcome;
+    return is_done(result_of(request).value());
   }
 };
 
@@ -145,7 +145,7 @@ TEST_F(WrongClocks, RebuildsGoOnAfterAllClocksWereAheadAndTheOperatorsSetTheTime
   EXPECT_TRUE(is_rebuilt_twice({0, 1, 2, 3}, 4 * period));
   EXPECT_THAT(alarm(0, "ledger_time_ahead"), HasSubstr("ahead of the wardens' clocks"));
 
-  EXPECT_EQ(order({1, SetTime{stage().now() - 1h}}), Outcome::ok);
+  EXPECT_TRUE(order(numbered_command(1, SetTime{stage().now() - 1h})));
   EXPECT_TRUE(settles());
   EXPECT_EQ(newest().era, 1U);
   EXPECT_LE(newest().time, stage().now());
@@ -175,8 +175,9 @@ TEST_F(WrongClocks, AWardenThatPostdatedALeaseSaysSoUntilItIsReplaced) {
   EXPECT_TRUE(machines(1).warden()->window_of_vulnerability().has_passed(2 * lease()));
 }
 
-// The hostile seat dates its summaries decades ahead, so that one honest clock is the f + 1st highest.
-TEST_F(WrongClocks, AHostileSeatAndOneClockThatStepsForAMomentStopNoRebuild) {
+// The hostile seat dates its summaries decades ahead, so that the second of two wrong clocks is the 2f + 1st
+// latest. With one wrong clock it gains nothing.
+TEST_F(WrongClocks, AHostileSeatAndTwoClocksThatStepForAMomentStopNoRebuild) {
   begin();
   rebuild(2);
   ASSERT_TRUE(eventually([&] { return seated(2) > Incarnation{1} && machines(2).is_voting(); }));
@@ -189,10 +190,17 @@ TEST_F(WrongClocks, AHostileSeatAndOneClockThatStepsForAMomentStopNoRebuild) {
     const Endorsement endorsement = liar.identity().endorse(stage().cluster(), digest_of(summary));
     liar.node().send_to(peer, OrderingMessage(std::make_shared<const SignedSummary>(summary, endorsement)));
   };
-  Host& honest = *machines(1).incumbent()->host;
-  honest.set_clock(10min);
-  for (int count = 0; count < 30; ++count, stage().run_for(10ms)) pay();
-  honest.set_clock(0s);
+  const auto step_clocks = [&](std::initializer_list<Seat> seats) {
+    std::vector<Host*> hosts;
+    for (const Seat seat : seats) hosts.push_back(machines(seat).incumbent()->host);
+    for (Host* honest : hosts) honest->set_clock(10min);
+    for (int count = 0; count < 30; ++count, stage().run_for(10ms)) pay();
+    for (Host* honest : hosts) honest->set_clock(0s);
+  };
+  machines(1).incumbent()->host->set_clock(10min);
+  for (int count = 0; count < 10; ++count, stage().run_for(10ms)) pay();
+  EXPECT_LE(newest().time, stage().now());
+  step_clocks({1, 0});
   ASSERT_GT(newest().time, stage().now() + 9min);
 
   for (int count = 0; count < 3; ++count) {

@@ -20,6 +20,6 @@ add_test(NAME simulator COMMAND keelhold-sim --seeds 1..300 --jobs 8)
 set_tests_properties(simulator PROPERTIES PROCESSORS 8 COST 1000)
 
 add_executable(simulator_test simulator_test.cpp)
-target_link_libraries(simulator_test PRIVATE keelhold_sim GTest::gmock_main)
+target_link_libraries(simulator_test PRIVATE keelhold_sim keelhold_test_ledger GTest::gmock_main)
 keelhold_use_precompiled(simulator_test simulator)
 keelhold_shards("" simulator_test ${without_soak})

@@ -9,7 +9,7 @@ namespace {
 std::optional<Ballot> ballot_prepared_in(const PeerMessage& message) {
   if (const auto* prepare = as<Prepare>(message)) return prepare->ballot;
   const auto* proposal = as<Proposal>(message);
-  if (proposal == nullptr) return {};
+  if (proposal == nullptr || !proposal->is_vote) return {};
   return Ballot{proposal->block.epoch, proposal->view, proposal->block.height, digest_of(proposal->block)};
 }
 

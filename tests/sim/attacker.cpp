@@ -2,6 +2,7 @@
 
 #include "protocol/limits.hpp"
 #include "sim/mutation.hpp"
+#include "sim/payments.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -75,9 +76,7 @@ void Attacker::give_up_doors(std::optional<Seat> except) {
 void Attacker::forge_batch(Process& door, PeerId peer, const Batch& honest) {
   std::vector<Request> requests = honest.requests();
   auto* request = std::get_if<GatewayRequest>(&requests.front());
-  auto* transfer = request != nullptr ? std::get_if<Transfer>(&request->order.operations.back()) : nullptr;
-  if (transfer == nullptr) return;
-  ++transfer->amount;
+  if (request == nullptr || !raise_payment(*request, 1)) return;
   door.node().send_to(peer, make_batch(honest, requests));
   stage_.count("batches forged by doors");
 }
@@ -187,8 +186,7 @@ void Attacker::answer(Process& process, const Tactics& tactics, CallerId caller,
 // keys of a former age.
 void Attacker::falsify(Answer& answer) {
   Random& random = stage_.random();
-  OperationResult& result = random.pick(answer.result.operations);
-  ++(random.percent(50) ? result.value : result.position);
+  sim::falsify(answer.result);
   std::vector<Identity> keys;
   for (const auto& [seat, identity] : stolen_) keys.push_back(identity);
   for (const auto& [seat, identity] : door_keys_) {
@@ -235,7 +233,7 @@ void Attacker::resubmit(Process& process) {
   const Genesis& genesis = stage_.cluster().genesis();
   const auto* from_gateway = std::get_if<GatewayRequest>(&request);
   const PublicKey key = handover != nullptr       ? genesis.seats[handover->order.seat].warden
-                        : from_gateway != nullptr ? from_gateway->order.key
+                        : from_gateway != nullptr ? from_gateway->command.key
                                                   : genesis.operators.front();
   const CallerId caller = ++last_caller_;
   process.caller_logic()->on_caller_up(caller, key);

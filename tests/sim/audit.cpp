@@ -1,5 +1,6 @@
 #include "sim/audit.hpp"
 
+#include "audit/any_entry.hpp"
 #include "audit/slices.hpp"
 #include "fakes/fake_store.hpp"
 
@@ -53,21 +54,21 @@ class SliceReader {
 
 }  // namespace
 
-Expected<std::vector<JournalEntry>> read_journal(Stage& stage, Duration limit) {
+Expected<std::vector<Entry>> read_journal(Stage& stage, Duration limit) {
   if (stage.watch.newest() == nullptr) return failure("no block was ever attested");
   const BlockHeader header = *stage.watch.newest();
   SliceReader reader(stage, header);
-  std::vector<JournalEntry> journal;
+  std::vector<Entry> journal;
   MerkleTree tree;
   for (const Time deadline = stage.now() + limit; journal.size() < header.journal_size;) {
     if (stage.now() > deadline || stage.failure()) return failure("no door gives entry {}", journal.size());
     const auto run = reader.read(journal.size());
     KEELHOLD_TRY(run);
-    for (std::size_t at = 0; at + JournalEntry::encoded_bytes <= run->size();
-         at += JournalEntry::encoded_bytes) {
-      const auto entry = decode<JournalEntry>(ByteView(*run).subspan(at, JournalEntry::encoded_bytes));
+    for (const ByteView bytes : split_entries(*run)) {
+      const auto entry = decode_entry(bytes);
       KEELHOLD_TRY(entry);
-      tree.append(digest_of(journal.emplace_back(*entry)));
+      journal.push_back(*entry);
+      tree.append(entry_leaf(bytes));
     }
   }
   // Does not rest on the proofs of slices, which are code under test.
@@ -100,11 +101,11 @@ bool is_whole(const Cluster& cluster, const MemoryFiles& store, SegmentNumber se
   return true;
 }
 
-bool holds_history(const Cluster& cluster, const MemoryFiles& store, std::span<const JournalEntry> journal) {
+bool holds_history(const Cluster& cluster, const MemoryFiles& store, std::span<const Entry> journal) {
   const TreeShape shape(cluster);
   const SegmentNumber sealed = journal.size() / cluster.segment_entries();
   MerkleTree tree;
-  for (const JournalEntry& entry : journal) tree.append(digest_of(entry));
+  for (const Entry& entry : journal) tree.append(entry_leaf(encode_entry(entry)));
   for (const std::string& file : store.names()) {
     const auto name = object_in_file(file);
     if (!name || shape.end_segment(name->id.node) > sealed) continue;

@@ -6,13 +6,13 @@ namespace keelhold::sim {
 
 // The whole journal of the newest header, read through the doors as an auditor would and checked against
 // that header's root. Only a process that the attacker holds may give a slice that fails its proof.
-Expected<std::vector<JournalEntry>> read_journal(Stage& stage, Duration limit);
+Expected<std::vector<Entry>> read_journal(Stage& stage, Duration limit);
 
 // Looks at the store itself: each segment below `sealed`, and each page that they close, is synced and
 // intact.
 bool is_whole(const Cluster& cluster, const MemoryFiles& store, SegmentNumber sealed);
 // The same for all of `journal`, and no object is of another journal.
-bool holds_history(const Cluster& cluster, const MemoryFiles& store, std::span<const JournalEntry> journal);
+bool holds_history(const Cluster& cluster, const MemoryFiles& store, std::span<const Entry> journal);
 
 // Fails the run if a segment that a replica has ever called safe is in fewer than 2f + 1 seats' stores.
 // A seat is excused only if it has been faulty since that segment became safe.

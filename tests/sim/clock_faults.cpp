@@ -115,7 +115,7 @@ void ClockFaults::set_ledger_time() {
   if (world_.plan.has_operators || newest == nullptr) return;
   stage_.note("the operators set the ledger's time");
   world_.record.signed_serials.insert(newest->era + 1);
-  const Request request = stage_.keys.request(OperatorOrder{newest->era + 1, SetTime{stage_.now()}});
+  const Request request = stage_.keys.request(numbered_command(newest->era + 1, SetTime{stage_.now()}));
   for (const auto& seat : world_.seats) {
     if (seat->is_voting())
       operators_.send(seat->incumbent()->process()->lease().terms.addresses.door, Submit{request});

@@ -169,6 +169,21 @@ DiskCopies copy_disks(const World& world, Random& random) {
   return copies;
 }
 
+DiskCopies copy_witnesses(const World& world) {
+  DiskCopies copies;
+  for (const auto& seat : world.seats) {
+    for (const auto& host : seat->hosts()) {
+      const MemoryFiles& disk = host->witness().files;
+      const auto files = std::make_shared<MemoryFiles>();
+      for (const std::string& name : disk.names()) {
+        if (const Bytes* synced = disk.peek_synced(name)) files->put(name, *synced);
+      }
+      copies.push_back({{.seat = seat->seat(), .role = Role::replica}, false, files});
+    }
+  }
+  return copies;
+}
+
 std::vector<SurvivingDisk> Wreck::survivors() const {
   std::vector<SurvivingDisk> all;
   for (const DiskCopy& disk : disks) all.push_back({disk.lease.seat, disk.files.get(), disk.lease.role});

@@ -21,6 +21,9 @@ using DiskCopies = std::vector<DiskCopy>;
 // is not disturbed.
 DiskCopies copy_disks(const World& world, Random& random);
 
+// What every witness has synced.
+DiskCopies copy_witnesses(const World& world);
+
 struct Wreck {
   DiskCopies disks;
   std::set<Seat> liars;    // at most f

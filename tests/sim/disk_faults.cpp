@@ -133,7 +133,7 @@ void DiskFaults::roll_back_later() {
   });
 }
 
-// Any number of disks, by any amount. None counts among the f, or is excused from any check.
+// Any number of disks, by any amount. None counts among the f.
 void DiskFaults::roll_back(const Copy& old) {
   const Disk& disk = old.disk;
   forget_needless_true_disks();

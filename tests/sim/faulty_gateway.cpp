@@ -13,17 +13,18 @@ FaultyGateway::FaultyGateway(World& world, GatewayId id)
 GatewayRequest FaultyGateway::request(const std::map<Seat, Lease>& replicas) {
   Stage& stage = world_.stage;
   Random& random = stage.random();
-  Operation operation = ReadNextId{};
-  if (last_id_ < world_.plan.most_transfers_per_gateway && random.percent(50)) {
+  CommandBody body{.reads = {ReadBook{id_}}};
+  if (transfers_ < world_.plan.most_transfers_per_gateway && random.percent(50)) {
     // A good tag proves who wrote the order as well as a signature does, so it may be executed.
-    const Transfer transfer{++last_id_, id_ % world_.plan.shape.opening.institutions, random.below(4), 1};
-    world_.record.sent[{id_, transfer.id}] = {transfer, stage.now()};
-    operation = transfer;
+    const MakeTransfer transfer{id_ % world_.plan.shape.opening.institutions, random.below(4), 1};
+    body = {{stage.keys.call(id_, {transfer})}};
+    world_.record.note_sent(body.calls.front(), stage.now());
+    ++transfers_;
   }
-  GatewayRequest request = stage.keys.request(id_, {operation});
+  GatewayRequest request = stage.keys.body_request(id_, body);
   if (random.percent(80)) request.signature = {};
   request.tags.resize(stage.cluster().seats());
-  const Digest order = digest_of(request.order);
+  const Digest order = digest_of(request.command);
   for (const auto& [seat, lease] : replicas) {
     if (random.percent(40)) continue;
     const auto [known, is_new] = tag_keys_.try_emplace(lease.terms.key);

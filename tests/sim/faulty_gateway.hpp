@@ -22,7 +22,7 @@ class FaultyGateway {
   SigningKey key_;
   FakeRuntime runtime_;
   Caller doors_;
-  TransferId last_id_ = 0;
+  u64 transfers_ = 0;
   std::map<PublicKey, TagKey> tag_keys_;
 };
 

@@ -75,7 +75,7 @@ class Branch {
                 .tips = chain.tips};
     std::vector<Request> requests;
     for (u64 serial = 1; mints && serial <= fundings; ++serial)
-      requests.emplace_back(OperatorRequest{{serial, FundAccount{0, 1'000'000}}});
+      requests.emplace_back(NumberedRequest{numbered_command(serial, FundAccount{0, 1'000'000})});
     const SharedBatch batch = make_batch(header_after(block.epoch, tip_in(chain.tips, {})), requests);
     raise_tips(block.tips, {batch->tip()});
     if (shows_batches_) records_.emplace_back(OrderingRecord{batch});

@@ -2,6 +2,7 @@
 
 #include "consensus/cut.hpp"
 #include "consensus/view_change.hpp"
+#include "sim/agreed_time.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -214,8 +215,8 @@ const Block& Forger::rival(Epoch epoch, Height height) {
 }
 
 GatewayRequest Forger::theft() {
-  GatewayRequest request = stage_.keys.request(0, {Transfer{random_.between(2000, 8000), 0, 1, 1}});
-  request.signature = stage_.cluster().sign(loot_.keys.back().key, digest_of(request.order));
+  GatewayRequest request = stage_.keys.request(0, {MakeTransfer{0, 1, 1}});
+  request.signature = stage_.cluster().sign(loot_.keys.back().key, digest_of(request.command));
   if (random_.percent(50)) request.tags.assign(stage_.cluster().seats(), random_.bytes<16>());
   return request;
 }

@@ -4,11 +4,12 @@
 
 namespace keelhold::sim {
 
-// A careless member, whose gateway follows the honest ones. It runs that gateway on two machines at once,
-// sends a key to either, and loses, copies, restores and damages their outboxes. It restores a machine with
-// its memory. It runs `bench` while payments wait, and releases or discards what is then held. All its
-// payments are equal, so only their origin tells them apart. No key may be paid twice, be paid and discarded,
-// or be told another's outcome.
+// A careless member, whose book follows the honest gateways'. Three machines pay in it, and its callers send
+// each attempt to any of them. It kills them and cuts them off, and it empties, damages, copies and restores
+// their files. It repeats keys with other contents, cancels them, and dates some in the future. Most of its
+// payments are equal, so only their keys tell them apart.
+//
+// check_record() then shows that each key paid once, and that every answer was that payment's.
 class GatewayFaults {
  public:
   // Does nothing unless the plan asks for it.
@@ -16,60 +17,35 @@ class GatewayFaults {
   GatewayFaults(const GatewayFaults&) = delete;
   ~GatewayFaults();
 
-  // After the storm one machine is given a good outbox, and must then get a verdict on a new payment.
+  // After the storm, with nothing repaired, each machine must give a final answer for each key and a new one.
   bool has_healed() const { return has_healed_; }
-  // Also enters into the world's record what was sent, so that the other checks can explain the journal.
-  Expected<> check(std::span<const JournalEntry> journal);
 
  private:
-  using Key = u64;
-
-  struct Disk {
-    TransferId next_id = 1;
-    OutboxState state;
-    std::map<TransferId, Transfer> transfers;
-    std::map<Key, Transfer> keys;
-    std::map<TransferId, Origin> origins;
-    bool is_damaged = false;
-    bool is_bench = false;  // which keeps nothing
-  };
-
-  struct Taken {
-    Key key = 0;
-    SentTransfer sent;
-  };
-
-  class Process;
-
   struct Machine {
-    Disk disk;
-    Disk bench;
-    std::unique_ptr<Process> process;
+    MemoryFiles disk;
+    std::unique_ptr<GatewayProcess> process;
   };
 
-  void write(Disk& disk, u64 writer, Key key, const Transfer& transfer);
   void act_later();
+  void add_key();
+  CallContents draw_contents(Amount amount);
+  void attempt(const KeyedCall& call);
   void strike(Machine& machine);
+  void damage(MemoryFiles& disk);
+  void cut_off(const Machine& machine);
   void start(Machine& machine);
-  void run_bench(Machine& machine);
-  void try_an_outbox_that_paid(Machine& machine);
   void heal();
+  void insist(Machine& machine, const KeyedCall& call);
+  Site site_of(const Machine& machine) const;
 
   World& world_;
+  Stage& stage_;
   Random& random_;
-  GatewayId id_;
-  std::array<Machine, 2> machines_;
-  std::vector<Disk> backups_{Disk{}};
-  Key next_key_ = 0;
-  TransferId highest_id_ = 0;  // that was saved
-  // Each process's outbox as of its last payment, newest first. One of them has every payment of the
-  // ledger's.
-  std::deque<std::pair<u64, Disk>> paying_outboxes_;
-  u64 writers_ = 0;                 // numbers those processes
-  std::size_t outboxes_tried_ = 0;  // since the last payment was saved
-  std::optional<Key> last_key_;     // the one that shows that it has healed
-  std::map<std::pair<Origin, TransferId>, Taken> taken_;
-  std::vector<std::pair<Key, TransferReply>> told_;
+  BookId book_;
+  std::array<Machine, 3> machines_;
+  std::deque<MemoryFiles> backups_;
+  std::deque<KeyedCall> calls_;
+  u64 answers_missing_ = 0;
   bool has_healed_ = true;
 };
 

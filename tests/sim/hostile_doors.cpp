@@ -41,7 +41,7 @@ HostileDoors::Tactics HostileDoors::draw_tactics(Random& random) {
           .relay = often()};
 }
 
-void HostileDoors::execute(const OperatorRequest& request) {
+void HostileDoors::execute(const Request& request) {
   const Seat seat = *std::next(seats_.begin(), static_cast<std::ptrdiff_t>(random_.below(seats_.size())));
   for (const HostAddresses& host : stage_.cluster().genesis().seats[seat].entry_hosts())
     accomplice_.send(host.door, Submit{request});
@@ -69,8 +69,21 @@ void HostileDoors::overhear(const FromDoor& message) {
 }
 
 void HostileDoors::note(const Request& request) {
-  if (const auto* from_operators = std::get_if<OperatorRequest>(&request))
-    orders_[request_digest(request)] = digest_of(from_operators->order);
+  if (const auto* from_operators = std::get_if<NumberedRequest>(&request))
+    orders_[request_digest(request)] = from_operators->command.digest();
+  if (const auto* stop = std::get_if<StopRequest>(&request))
+    orders_[request_digest(request)] = digest_of(stop->command);
+  if (const auto* clerks = std::get_if<ClerkRequest>(&request)) {
+    const bool is_new = orders_.emplace(request_digest(request), sha256({clerks->command.action})).second;
+    if (is_new) kept_.push_back(*clerks);
+  }
+}
+
+void HostileDoors::execute_kept_closings() {
+  for (const ClerkRequest& request : std::exchange(kept_, {})) {
+    const auto action = decode<ClerkAction>(request.command.action);
+    if (action && std::holds_alternative<CloseWindow>(*action)) execute(request);
+  }
 }
 
 bool HostileDoors::tamper(const FakeNode& door, const FakeNode& caller, FromDoor& message) {
@@ -89,7 +102,7 @@ void HostileDoors::replace(Answer& answer) {
   const Digest awaited = answer.result.request;
   const auto order = orders_.find(awaited);
   if (order == orders_.end()) return;
-  const bool is_read = order->second == digest_of(ledger_read({}).order);
+  const bool is_read = order->second == ledger_read({}).command.digest();
   if (!random_.percent(is_read ? tactics_.old_read : tactics_.old_answer)) return;
   // The last is this very answer.
   const std::vector<Answer>& seen = answers_.at(order->second);

@@ -27,7 +27,9 @@ class HostileDoors {
   static Tactics draw_tactics(Random& random);
 
   // A signed motion holds no secret. A door that has seen one may have it executed at any time.
-  void execute(const OperatorRequest& request);
+  void execute(const Request& request);
+  // The same, for each closing of a window that the clerk has sent since the last call.
+  void execute_kept_closings();
   void spare_wardens() { deceives_wardens_ = false; }
 
  private:
@@ -48,8 +50,9 @@ class HostileDoors {
   decltype(FakeNetwork::on_peer_send) next_on_peer_send_;
   decltype(FakeNetwork::on_caller_send) next_on_caller_send_;
 
-  std::map<Digest, Digest> orders_;                  // by the digest of each request that carried them
-  std::map<Digest, std::vector<Answer>> answers_;    // by order
+  std::map<Digest, Digest> orders_;                // by the digest of each request that carried them
+  std::map<Digest, std::vector<Answer>> answers_;  // by order
+  std::vector<ClerkRequest> kept_;
   std::vector<AttestedHeader> headers_;              // by increasing height
   std::map<Seat, SyncedHeader> newest_attestation_;  // re-labelled
   std::map<Seat, SyncedHeader> newest_synced_;

@@ -1,6 +1,7 @@
 #include "sim/hostile_leader.hpp"
 
 #include "consensus/view_change.hpp"
+#include "sim/agreed_time.hpp"
 
 namespace keelhold::sim {
 

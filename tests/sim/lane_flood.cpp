@@ -1,5 +1,7 @@
 #include "sim/lane_flood.hpp"
 
+#include "sim/payments.hpp"
+
 namespace keelhold::sim {
 namespace {
 
@@ -48,8 +50,8 @@ LaneFlood::LaneFlood(HeldSeats& held)
   for (const Process* replica : held.replicas()) {
     if (held.world.plan.stalling->has_wardens) forge_doors(*replica, batches_left_ > 24 ? most : 4);
   }
-  requests_.assign(4, held.stage.keys.request(stranger, std::vector<Operation>(1024, Transfer{})));
-  requests_.push_back(held.stage.keys.request(stranger, std::vector<Operation>(480, Transfer{})));
+  requests_.assign(4, idle_transfers(held.stage.keys, stranger, 1024));
+  requests_.push_back(idle_transfers(held.stage.keys, stranger, 480));
   held.stage.note("the attacker floods {} lanes, and starves seats {:#x}", writers_.size(),
                   starved_.to_ulong());
 }
@@ -85,7 +87,7 @@ bool LaneFlood::step() {
       if (writer.room) writer.room->host->crash(writer.room->bay, "the attacker has left it");
     } else if (!std::exchange(writer.has_opened, true)) {
       const SharedBatch batch =
-          writer.lane.append(held_.epoch, {held_.stage.keys.request(stranger, {ReadNextId{}})});
+          writer.lane.append(held_.epoch, {held_.stage.keys.read_request(stranger, {ReadMember{}})});
       tell(*node, ~SeatBits{}, OrderingMessage(batch));
     } else if (now >= fills_from_ && batches_left_ > 0 && writer.lane.unexecuted(held_) < writer.credit) {
       --batches_left_;

@@ -32,7 +32,7 @@ void Loot::overhear(const Lease& sender, const OrderingMessage& message) {
           [&](const Proposal& proposal) {
             const Ballot ballot = ballot_of(proposal.view, proposal.block);
             blocks.try_emplace(ballot.block, proposal.block);
-            note_prepare(epoch, sender, ballot, proposal.signature);
+            if (proposal.is_vote) note_prepare(epoch, sender, ballot, proposal.signature);
           },
           [&](const Prepare& prepare) { note_prepare(epoch, sender, prepare.ballot, prepare.signature); },
           [&](const SignedViewChange& change) {

@@ -1,161 +1,146 @@
 #include "sim/member.hpp"
 
 namespace keelhold::sim {
+namespace {
 
-Member::Running::Running(Member& member)
-    : runtime(member.stage_.scheduler,
-              member.stage_.runtime_options(fmt::format("gateway {}", member.id_), member.skew_)),
-      node(member.stage_.network, runtime, member.site()),
-      trust(member.stage_.cluster()),
-      gateway(member.id_, TestCluster::gateway_key(member.id_), trust, runtime, member, member) {}
+constexpr Duration retry_delay = 50ms;
+
+}  // namespace
 
 Member::Member(Stage& stage, Record& record, GatewayId id, Duration skew)
     : stage_(stage), record_(record), id_(id), skew_(skew) {}
 
 void Member::boot() {
   if (running_) return;
-  running_ = std::make_unique<Running>(*this);
-  running_->gateway.start(
-      never, [](const auto& /*header*/) {}, [this](const TransferReply& reply) { note_last_word(reply); });
-  running_->runtime.drive([this] { return running_->gateway.poll(); });
+  running_ = std::make_unique<GatewayProcess>(
+      stage_, record_, GatewayProcess::Setting{id_, site(), skew_, {.book = id_}, &files_});
+  for (const auto& [number, awaited] : awaited_) see_through(number, forever);
 }
 
 void Member::crash() {
   running_.reset();
+  questions_.clear();
+  files_.cut_power(stage_.random());
 }
 
 void Member::set_clock(Duration skew) {
   skew_ = skew;
-  if (!running_ || runtime()->set_clock(skew)) return;
+  if (!running_) return;
+  if (runtime()->set_clock(skew)) return;
   crash();
   boot();
 }
 
-void Member::pay(std::span<const Payment> payments, Duration patience) {
-  if (!running_ || !gateway()->is_started()) return;
-  const auto done = [this](std::span<const TransferReply> replies) {
-    for (const TransferReply& reply : replies) note_last_word(reply);
-  };
-  KEELHOLD_ASSERT(gateway()->transfer(payments, runtime()->now() + patience, done).has_value());
-  runtime()->wake();
+void Member::call(CallContents contents, Duration timeout) {
+  if (!is_started()) return;
+  const u64 number = awaited_.size() + answered_.size();
+  std::string key =
+      number % 2 == 0 ? dated_key(stage_.now(), {number, number}) : fmt::format("key-{}", number);
+  operations_ += contents.operations.size();
+  awaited_[number] = {{std::move(key), std::move(contents)}, stage_.now()};
+  see_through(number, timeout);
 }
 
-void Member::ask_again(const Transfer& transfer) {
-  if (!running_ || !gateway()->is_started()) return;
-  // Other contents are not entered as sent, because they must never reach the journal.
-  KEELHOLD_ASSERT(gateway()->ask_again(transfer, never, open_question()).has_value());
+void Member::pay(std::span<const Payment> payments, Duration timeout) {
+  while (!payments.empty()) {
+    const auto some = payments.first(std::min(payments.size(), limits::operations_per_call));
+    call({{some.begin(), some.end()}}, timeout);
+    payments = payments.subspan(some.size());
+  }
+}
+
+void Member::ask_again(const KeyedCall& call) {
+  if (!is_started()) return;
+  repeat_until_final(call, forever, [this, close = open_question()] {
+    stage_.count("old verdicts");
+    close();
+  });
 }
 
 void Member::look_up(TransferId id) {
-  if (!running_ || !gateway()->is_started()) return;
-  KEELHOLD_ASSERT(gateway()->look_up(id, never, open_question()).has_value());
+  if (!is_started()) return;
+  const auto done = [this, id, size = stage_.journal_size(),
+                     close = open_question()](const ReadReply<PlacedEntry>& reply) {
+    SeenLookUp& seen = record_.look_ups.emplace_back(SeenLookUp{id_, id, size});
+    if (reply) {
+      seen.found = {reply->position, std::get<EntryView>(reply->entry)};
+    } else if (reply.error() != ReadError::not_found) {
+      stage_.fail("the look-up of id {} of gateway {} came to nothing", id, id_);
+    }
+    stage_.count("ids looked up");
+    close();
+  };
+  gateway()->look_up(id_, id, never, done);
 }
 
 void Member::read(AccountId account, u32 statement_lines) {
   if (!running_) return;
-  const auto question = running_->questions.insert(stage_.now());
-  const auto done = [=, this](const std::optional<AccountReply>& reply) {
-    note_read(account, statement_lines, *question, reply.value());
-    running_->questions.erase(question);
+  const auto done = [=, this, began = stage_.now(),
+                     close = open_question()](const ReadReply<AccountReply>& reply) {
+    if (!reply) return stage_.fail("a read of gateway {} came to nothing", id_);
+    record_.reads.push_back({id_, account, {began, stage_.now()}, statement_lines, *reply});
+    stage_.count(reply->lines.empty() ? "balances" : "statements");
+    close();
   };
-  KEELHOLD_ASSERT(gateway()->statement(account, statement_lines, never, done).has_value());
-  runtime()->wake();
+  gateway()->statement(account, statement_lines, never, done);
+}
+
+void Member::read_own_limits() {
+  if (!running_) return;
+  const auto done = [this, size = stage_.journal_size(),
+                     close = open_question()](const ReadReply<Readings>& reply) {
+    if (!reply || reply->position < size)
+      return stage_.fail("gateway {} got no fresh reading of its member", id_);
+    record_.members.push_back({reply->position, std::get<MemberReading>(reply->reads.front())});
+    stage_.count("members read");
+    close();
+  };
+  gateway()->read({ReadMember{}}, never, done);
+}
+
+void Member::follow_feed(u16 limit, Duration wait) {
+  if (!running_) return;
+  const auto done = [=, this, after = cursor_.sequence, size = stage_.journal_size(),
+                     close = open_question()](const ReadReply<FeedEvents>& reply) {
+    if (!reply) return stage_.fail("gateway {} lost its place in the feed", id_);
+    const std::size_t count = reply->entries.size();
+    if (count > limit || reply->next.sequence != after + count)
+      return stage_.fail("gateway {} gave a wrong cursor", id_);
+    record_.events.push_back({id_, after, size, reply->entries, count < (wait == 0s ? limit : 1U)});
+    stage_.count("events of feeds", count);
+    close();
+    if (reply->next.sequence <= cursor_.sequence) return;
+    cursor_ = reply->next;
+    if (count == limit) follow_feed(limit);
+  };
+  gateway()->events(cursor_, limit, runtime()->now() + wait, never, done);
 }
 
 bool Member::is_answered(Time asked_by) const {
-  return running_ && running_->gateway.is_started() &&
-         (running_->questions.empty() || *running_->questions.begin() > asked_by) &&
-         (running_->saves.empty() || running_->saves.front() > asked_by) &&
-         (awaited_.empty() || awaited_.begin()->second > asked_by);
+  return is_started() && (questions_.empty() || *questions_.begin() > asked_by) &&
+         (awaited_.empty() || awaited_.begin()->second.since > asked_by);
 }
 
-DoorId dial_door(FakeNode& node, const Address& address, const PublicKey& own_key, DoorLogic& logic) {
-  const auto door = std::make_shared<DoorId>();
-  return *door = node.dial(
-             address, own_key,
-             {.on_up = [door, &logic](const PublicKey& key) { logic.on_door_up(*door, key); },
-              .on_message = [door,
-                             &logic](FromDoor message) { logic.on_door_message(*door, std::move(message)); },
-              .on_down = [door, &logic] { logic.on_door_down(*door); }});
-}
-
-DoorId Member::dial(const Address& address) {
-  return dial_door(running_->node, address, TestCluster::gateway_key(id_).public_key(), *gateway());
-}
-
-OutboxContents Member::recover() {
-  OutboxContents contents{.next_id = transfers_.empty() ? 1 : transfers_.back().id + 1, .state = state_};
-  for (const auto& [id, transfer] : outbox_) contents.transfers.push_back(transfer);
-  return contents;
-}
-
-void Member::save(std::span<const Transfer> transfers, std::function<void()> saved) {
-  const auto write = [this, copy = std::vector(transfers.begin(), transfers.end())] {
-    for (const Transfer& transfer : copy) keep(transfer);
-  };
-  running_->saves.push_back(stage_.now());
-  runtime()->submit(Queue::log, write, [this, saved = std::move(saved)] {
-    running_->saves.pop_front();
-    saved();
+void Member::see_through(u64 number, Duration timeout) {
+  repeat_until_final(awaited_.at(number).call, timeout, [this, number] {
+    answered_.push_back(std::move(awaited_.extract(number).mapped().call));
+    stage_.count("verdicts", answered_.back().contents.operations.size());
   });
 }
 
-void Member::save_state(const OutboxState& state, std::function<void()> saved) {
-  runtime()->submit(Queue::log, [this, state] { state_ = state; }, std::move(saved));
+void Member::repeat_until_final(const KeyedCall& call, Duration timeout, const std::function<void()>& done) {
+  running_->attempt(call, timeout, [=, this](const PayAnswer& answer) {
+    if (is_final(answer.status)) return done();
+    const bool has_timed_out = answer.status == PayStatus::unknown;
+    if (has_timed_out) stage_.count("deadlines passed");
+    runtime()->post(has_timed_out ? 0s : retry_delay, [=, this] { repeat_until_final(call, forever, done); });
+  });
 }
 
-void Member::forget(TransferId id) {
-  // The rest come back after a crash.
-  if (stage_.random().percent(90)) outbox_.erase(id);
-}
-
-void Member::has_saved(TransferId id, Origin origin, std::function<void(Expected<bool>)> done) {
-  const auto found = std::ranges::lower_bound(transfers_, id, {}, &Transfer::id);
-  done(found != transfers_.end() && found->id == id && found->origin == origin);
-}
-
-void Member::keep(const Transfer& transfer) {
-  if (!transfers_.empty() && transfer.id <= transfers_.back().id) {
-    stage_.fail("gateway {} gave out id {} again", id_, transfer.id);
-  }
-  outbox_[transfer.id] = transfer;
-  transfers_.push_back(transfer);
-  awaited_[transfer.id] = running_->saves.front();
-  record_.sent[{id_, transfer.id}] = {transfer, stage_.now()};
-}
-
-void Member::note_reply(const TransferReply& reply) {
-  if (reply.fate == Fate::decided) {
-    record_.verdicts.push_back({id_, reply.transfer, stage_.now(), reply.outcome, reply.position});
-  } else if (reply.fate == Fate::id_conflict) {
-    record_.conflicts.push_back({id_, reply.transfer, reply.position});
-  } else {
-    stage_.fail("id {} of gateway {} came to nothing", reply.transfer.id, id_);
-  }
-}
-
-void Member::note_last_word(const TransferReply& reply) {
-  if (reply.fate == Fate::unknown) return stage_.count("deadlines passed");
-  if (reply.fate == Fate::id_conflict) stage_.fail("gateway {} lost id {}", id_, reply.transfer.id);
-  note_reply(reply);
-  stage_.count("verdicts", awaited_.erase(reply.transfer.id));
-}
-
-void Member::note_read(AccountId account, u32 statement_lines, Time began, const AccountReply& reply) {
-  SeenRead read{id_,           account,        {began, stage_.now()}, reply.outcome, reply.position,
-                reply.balance, statement_lines};
-  for (const StatementLine& line : reply.lines) read.statement.emplace_back(line.position, line.entry);
-  stage_.count(read.statement.empty() ? "balances" : "statements");
-  record_.reads.push_back(std::move(read));
-}
-
-Gateway::OnTransfer Member::open_question() {
+// Call what it returns once the answer has come.
+std::function<void()> Member::open_question() {
   runtime()->wake();
-  return [this, question = running_->questions.insert(stage_.now())](const TransferReply& reply) {
-    stage_.count("old verdicts");
-    note_reply(reply);
-    running_->questions.erase(question);
-  };
+  return [this, question = questions_.insert(stage_.now())] { questions_.erase(question); };
 }
 
 }  // namespace keelhold::sim

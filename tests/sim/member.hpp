@@ -1,83 +1,74 @@
 #pragma once
 
-#include "client/core/gateway.hpp"
-#include "sim/record.hpp"
-#include "sim/stage.hpp"
+#include "sim/gateway_process.hpp"
 
 namespace keelhold::sim {
 
-// Connects `logic`, which outlives the connection, to a door.
-DoorId dial_door(FakeNode& node, const Address& address, const PublicKey& own_key, DoorLogic& logic);
+using Payment = MakeTransfer;
 
-// A credit union's machine: the real Gateway, its outbox, and a caller that writes down all it is told.
-class Member final : DoorLinks, Outbox {
+// A credit union's machine: the real Gateway, its files, and a caller that follows the developer's guide. It
+// stores each key, repeats it until the answer is final, and writes down all it is told.
+class Member final {
  public:
   Member(Stage& stage, Record& record, GatewayId id, Duration skew);
 
   void boot();
-  // Only the outbox is left.
+  // The caller's keys and cursor are left, and some of the gateway's files.
   void crash();
   // From true time. If the clock is set far back, the gateway ends and is started again.
   void set_clock(Duration skew);
   Duration skew() const { return skew_; }
 
-  // Each does nothing while the gateway is down.
-  void pay(std::span<const Payment> payments, Duration patience = forever);
-  void ask_again(const Transfer& transfer);
+  // Each of these does nothing until the gateway has started.
+  void call(CallContents contents, Duration timeout = forever);
+  // In as few calls as they fit.
+  void pay(std::span<const Payment> payments, Duration timeout = forever);
+  // The key has a final answer already. The contents may differ.
+  void ask_again(const KeyedCall& call);
   void look_up(TransferId id);
-  void read(AccountId account, u32 statement_lines = 0);
 
+  // Each of these does nothing while the gateway is down.
+  void read(AccountId account, u32 statement_lines = 0);
+  void read_own_limits();
+  // From the stored cursor to the end, in pages of `limit`. If there is nothing new, it waits that long.
+  void follow_feed(u16 limit, Duration wait = {});
+
+  bool is_started() const { return running_ && running_->is_ready(); }
   // The gateway has started, and all that was asked of it by then has its last word.
   bool is_answered(Time asked_by) const;
 
-  bool is_saving() const { return running_ && !running_->saves.empty(); }
-
   GatewayId id() const { return id_; }
-  Site site() const { return first_outside_site + id_ * sites_per_seat; }
-  const std::vector<Transfer>& transfers() const { return transfers_; }
+  Site site() const { return gateway_site(id_); }
+  // Of all its calls.
+  u64 operations() const { return operations_; }
+  const std::vector<KeyedCall>& answered_calls() const { return answered_; }
   // Each is null while the gateway is down.
-  Gateway* gateway() { return running_ ? &running_->gateway : nullptr; }
-  FakeRuntime* runtime() { return running_ ? &running_->runtime : nullptr; }
+  Gateway* gateway() { return running_ ? &running_->gateway() : nullptr; }
+  FakeRuntime* runtime() { return running_ ? &running_->runtime() : nullptr; }
 
  private:
   static constexpr Duration forever = 1000h;
 
-  struct Running {
-    explicit Running(Member& member);
-
-    FakeRuntime runtime;
-    FakeNode node;
-    Trust trust;
-    Gateway gateway;
-    std::deque<Time> saves;         // when each that is under way began
-    std::multiset<Time> questions;  // when each open one was asked
+  struct Awaited {
+    KeyedCall call;
+    Time since;
   };
 
-  DoorId dial(const Address& address) override;
-  void send(DoorId door, const ToDoor& message) override { running_->node.send_to_door(door, message); }
-  void close(DoorId door) override { running_->node.hang_up(door); }
-
-  OutboxContents recover() override;
-  void save(std::span<const Transfer> transfers, std::function<void()> saved) override;
-  void save_state(const OutboxState& state, std::function<void()> saved) override;
-  void forget(TransferId id) override;
-  void has_saved(TransferId id, Origin origin, std::function<void(Expected<bool>)> done) override;
-
-  void keep(const Transfer& transfer);
-  void note_reply(const TransferReply& reply);
-  void note_last_word(const TransferReply& reply);
-  void note_read(AccountId account, u32 statement_lines, Time began, const AccountReply& reply);
-  Gateway::OnTransfer open_question();
+  void see_through(u64 number, Duration timeout);
+  void repeat_until_final(const KeyedCall& call, Duration timeout, const std::function<void()>& done);
+  std::function<void()> open_question();
 
   Stage& stage_;
   Record& record_;
   GatewayId id_;
   Duration skew_;
-  std::map<TransferId, Transfer> outbox_;
-  OutboxState state_;
-  std::vector<Transfer> transfers_;     // all that were ever saved
-  std::map<TransferId, Time> awaited_;  // since when
-  std::unique_ptr<Running> running_;
+  MemoryFiles files_;
+  u64 operations_ = 0;
+  std::map<u64, Awaited> awaited_;  // oldest first
+  std::vector<KeyedCall> answered_;
+  FeedCursor cursor_;
+  std::multiset<Time> questions_;  // when each open one was asked
+  std::unique_ptr<GatewayProcess> running_;
 };
 
 }  // namespace keelhold::sim

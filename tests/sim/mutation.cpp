@@ -48,6 +48,8 @@ void change(T& value, Random& random) {
     value = static_cast<T>(random.between(0, static_cast<u64>(highest(T{}))));
   } else if constexpr (std::is_integral_v<T>) {
     value = static_cast<T>(changed_number(static_cast<u64>(value), random));
+  } else if constexpr (std::is_same_v<T, IpAddress>) {
+    value = static_cast<u32>(changed_number(value.v4(), random));
   } else if constexpr (std::is_same_v<T, Duration>) {
     value = changed_duration(value, random);
   } else if constexpr (std::is_same_v<T, Time>) {
@@ -101,7 +103,8 @@ struct Signer {
 
   void operator()(Proposal& proposal) const {
     const Block& block = proposal.block;
-    proposal.signature = sign(Ballot{block.epoch, proposal.view, block.height, digest_of(block)});
+    const Ballot ballot{block.epoch, proposal.view, block.height, digest_of(block)};
+    proposal.signature = proposal.is_vote ? sign(ballot) : sign(ProposedBallot{ballot});
     std::ranges::for_each(proposal.summaries, *this);
   }
 

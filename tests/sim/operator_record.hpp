@@ -3,11 +3,12 @@
 // What operators and auditors were told, and the check of that against the journal.
 
 #include "admin/operator_desk.hpp"
+#include "cluster/motion.hpp"
 
 namespace keelhold::sim {
 
 struct SeenOrder {
-  OperatorOrder order;
+  NumberedMotion order;
   u64 size_before = 0;  // of the journal that honest replicas had attested when the command began
   OrderOutcome outcome;
 };
@@ -15,15 +16,20 @@ struct SeenOrder {
 // An audit that was clean.
 struct SeenAudit {
   u64 size_before = 0;
-  std::vector<JournalEntry> entries;
+  std::vector<Entry> entries;
+};
+
+struct SignedOrder {
+  NumberedMotion order;
+  u64 journal_size = 0;  // when it was signed
 };
 
 struct OperatorRecord {
-  std::vector<OperatorOrder> signed_orders;
+  std::vector<SignedOrder> signed_orders;
   std::vector<SeenOrder> orders;
   std::vector<SeenAudit> audits;
 };
 
-Expected<> check_operator_record(const OperatorRecord& record, std::span<const JournalEntry> journal);
+Expected<> check_operator_record(const OperatorRecord& record, std::span<const Entry> journal);
 
 }  // namespace keelhold::sim

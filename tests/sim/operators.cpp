@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration longest_gap = 1500ms;
 constexpr Duration last_patience = 80s;
-constexpr std::size_t tools_at_once = 3;
+constexpr std::size_t tools_at_once = 5;
 // Balances are compared only in small ledgers, to keep a seed cheap.
 constexpr u64 most_accounts_read = 100;
 
@@ -21,6 +21,8 @@ void Operators::begin() {
   // In a siege the attacker already has f seats, and rebuilds must stay on time.
   if (world_.plan.is_siege) doors_->spare_wardens();
   acting_ = true;
+  // Members make most of their calls early, so a cap that came later would seldom decline one.
+  if (random_.percent(50)) submit(sign({1, SetLimits{draw_member(), {std::optional<Amount>(40)}}}), 5s);
   act_later();
 }
 
@@ -48,21 +50,23 @@ void Operators::act_later() {
   stage_.scheduler.after(random_.between(0us, longest_gap), [this] {
     if (!acting_) return;
     act();
+    act_as_house(random_.one_of<Duration>({100ms, 5s, 5s}));
     act_later();
   });
 }
 
 void Operators::act() {
   tools_.remove_if([](const Tool& tool) { return tool.has_ended(); });
-  if (tools_.size() >= tools_at_once) tools_.pop_front();  // somebody loses patience, and kills the command
+  // Somebody loses patience, and kills the command.
+  while (tools_.size() >= tools_at_once) tools_.pop_front();
   const auto patience = random_.one_of<Duration>({100ms, 5s, 5s});
   const u64 choice = random_.below(100);
   if (choice < 15) {
     audit(patience, world_.plan.shape.opening.accounts <= most_accounts_read && random_.percent(50));
   } else if (choice < 45 && !record_.signed_orders.empty()) {
-    submit(stage_.keys.request(random_.pick(record_.signed_orders)), patience);
+    submit(stage_.keys.request(random_.pick(record_.signed_orders).order.command()), patience);
   } else {
-    const OperatorRequest request = sign(draw_order());
+    const NumberedRequest request = sign(draw_order());
     if (random_.percent(30)) doors_->execute(request);
     submit(request, patience);
     if (random_.percent(20)) submit(sign(draw_order()), patience);
@@ -70,10 +74,11 @@ void Operators::act() {
 }
 
 // Few enough different actions that equal ones meet under one serial. The members' gateways are left alone.
-OperatorOrder Operators::draw_order() {
+NumberedMotion Operators::draw_order() {
   const Opening& opening = world_.plan.shape.opening;
   const u64 serial = random_.percent(75) ? next_serial_ : random_.between(1, next_serial_ + 1);
   const auto gateway = static_cast<GatewayId>(opening.gateways + (random_.percent(85) ? 0 : 1));
+  if (random_.percent(15)) return {serial, draw_clearing_order()};
   switch (random_.below(6)) {
     case 0:
       return {serial, OpenAccounts{1, static_cast<u32>(random_.below(3)), random_.bytes<16>()}};
@@ -81,31 +86,38 @@ OperatorOrder Operators::draw_order() {
       return {serial, FundAccount{random_.one_of<u64>({0, 1, opening.accounts}), 50, random_.bytes<16>()}};
     case 2:
     case 3:
-      return {serial, AdmitGateway{gateway, 0, test_key("admitted", random_.below(2)).public_key()}};
+      return {serial,
+              admission_after(last_stop_, {gateway, 0, test_key("admitted", random_.below(2)).public_key()})};
     default:
       return {serial, RevokeGateway{gateway}};
   }
 }
 
-OperatorRequest Operators::sign(const OperatorOrder& order) {
-  record_.signed_orders.push_back(order);
+NumberedRequest Operators::sign(const NumberedMotion& order) {
+  record_.signed_orders.push_back({order, stage_.journal_size()});
   world_.record.signed_serials.insert(order.serial);
-  return stage_.keys.request(order);
+  return stage_.keys.request(order.command());
 }
 
-void Operators::submit(const OperatorRequest& request, Duration patience) {
+void Operators::submit(const NumberedRequest& request, Duration patience) {
   start([=, this](Tool& tool) {
-    const u64 size_before = journal_size();
+    const u64 size_before = stage_.journal_size();
     const OrderOutcome outcome =
         OperatorDesk(stage_.cluster(), tool, TestCluster::operator_key(0), patience).execute(request);
-    record_.orders.push_back({request.order, size_before, outcome});
+    record_.orders.push_back(
+        {{request.command.serial, decode<NumberedAction>(request.command.action).value()},
+         size_before,
+         outcome});
     if (const auto* unknown = std::get_if<order_outcome::Unknown>(&outcome)) {
       if (!tool.has_timed_out()) stage_.fail("an order was given up for no reason: {}", unknown->trouble);
     } else if (const auto* early = std::get_if<order_outcome::NotDue>(&outcome)) {
       next_serial_ = std::max(next_serial_, early->next_serial);
     } else {
-      next_serial_ = std::max(next_serial_, request.order.serial + 1);
+      next_serial_ = std::max(next_serial_, request.command.serial + 1);
       const auto* executed = std::get_if<order_outcome::Executed>(&outcome);
+      const auto* settle = std::get_if<SettleWindow>(&record_.orders.back().order.action);
+      if (settle != nullptr && executed != nullptr && executed->result.verdict == Verdict::ok)
+        settled_windows_ = std::max(settled_windows_, settle->window);
       stage_.count(executed == nullptr   ? "orders whose serial was taken"
                    : executed->undone_by ? "orders found undone"
                                          : "orders executed");
@@ -118,11 +130,12 @@ void Operators::audit(Duration patience, bool reads_balances) {
     std::vector<KeySeed> seeds;
     for (GatewayId gateway = 0; reads_balances && gateway < world_.plan.shape.opening.gateways; ++gateway)
       seeds.push_back(TestCluster::gateway_key(gateway).seed());
-    SeenAudit seen{journal_size()};
+    SeenAudit seen{stage_.journal_size()};
     DoorSource source(stage_.cluster(), tool, TestCluster::operator_key(0), std::move(seeds), patience);
-    const auto report = keelhold::audit(
-        stage_.cluster(), source,
-        [&](Position /*position*/, const JournalEntry& entry) { seen.entries.push_back(entry); });
+    const auto report = keelhold::audit(stage_.cluster(), source,
+                                        [&](Position /*position*/, const Entry& entry, ByteView /*bytes*/) {
+                                          seen.entries.push_back(entry);
+                                        });
     if (report) {
       record_.audits.push_back(std::move(seen));
       stage_.count("clean audits");
@@ -134,10 +147,6 @@ void Operators::audit(Duration patience, bool reads_balances) {
 
 bool Operators::are_idle() const {
   return std::ranges::all_of(tools_, &Tool::has_ended);
-}
-
-u64 Operators::journal_size() const {
-  return stage_.watch.newest() != nullptr ? stage_.watch.newest()->journal_size : 0;
 }
 
 void Operators::start(std::function<void(Tool&)> command) {

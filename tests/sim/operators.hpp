@@ -3,6 +3,7 @@
 #include <list>
 
 #include "sim/hostile_doors.hpp"
+#include "sim/house_record.hpp"
 #include "sim/operator_record.hpp"
 #include "sim/world.hpp"
 
@@ -21,28 +22,43 @@ class Operators {
   // One last order and one last audit, which must not fail for lack of patience.
   void finish();
 
-  OperatorRequest sign(const OperatorOrder& order);
+  NumberedRequest sign(const NumberedMotion& order);
   // Each starts a command, which gives up once it has heard nothing for `patience`.
-  void submit(const OperatorRequest& request, Duration patience);
+  void submit(const NumberedRequest& request, Duration patience);
   void audit(Duration patience, bool reads_balances = false);
+  void close_window(WindowNumber window, Duration patience);
 
   bool are_idle() const;
   // Only once the commands have ended.
   const OperatorRecord& record() const { return record_; }
+  const HouseRecord& house_record() const { return house_; }
 
  private:
   void act_later();
   void act();
-  OperatorOrder draw_order();
-  u64 journal_size() const;
+  NumberedMotion draw_order();
   void start(std::function<void(Tool&)> command);
+
+  // In operators_house.cpp.
+  void act_as_house(Duration patience);
+  NumberedAction draw_clearing_order();
+  MemberId draw_member();
+  void sign_stop(OperatorDesk& desk);
+  void submit_stop(OperatorDesk& desk, StopAction action);
+  void show_window(OperatorDesk& desk, WindowNumber window);
+  void start_desk(Duration patience, std::function<void(OperatorDesk&)> command);
 
   World& world_;
   Stage& stage_;
   Random& random_;
   bool acting_ = false;
-  u64 next_serial_ = 1;  // as far as they know
+  u64 next_serial_ = 1;           // as far as they know
+  WindowNumber open_window_ = 1;  // likewise
+  WindowNumber settled_windows_ = 0;
+  std::map<MemberId, Position> suspensions_;  // the last of each member
+  Position last_stop_ = no_position;          // of the one gateway that they stop
   OperatorRecord record_;
+  HouseRecord house_;
   std::optional<HostileDoors> doors_;
   std::list<Tool> tools_;
 };

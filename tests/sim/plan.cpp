@@ -78,6 +78,9 @@ Plan draw_plan(u64 seed) {
   plan.has_operators = plan.break_ins == 0 && random.percent(33);
   plan.has_careless_member = !plan.is_siege && plan.break_ins == 0 && Random(seed).percent(25);
   if (plan.has_careless_member) ++plan.shape.opening.gateways;
+  Random books(seed ^ 0xb00c5);
+  plan.has_every_operation = books.percent(50);
+  if (plan.has_careless_member && books.percent(90)) plan.shape.remembered_calls = books.below(5);
   plan.has_clock_faults = !plan.is_siege && plan.break_ins == 0 && random.percent(20);
   draw_warden_thief(seed, plan);
   if (Random doors(seed ^ 0xd0025); doors.percent(75)) {
@@ -86,6 +89,8 @@ Plan draw_plan(u64 seed) {
   }
   draw_stalling_attacker(seed, plan);
   draw_outages(seed, plan);
+  // A vault waits five minutes for a host that is lost, which is longer than a run. See LostVaultHosts.
+  plan.shares_stores = plan.outages || !Random(seed ^ 0x5704e).percent(30);
   return plan;
 }
 

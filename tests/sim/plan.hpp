@@ -46,6 +46,7 @@ struct Plan {
   Duration request_gap{};  // on average, between the bursts of one gateway
   u64 burst = 1;
   std::size_t most_transfers_per_gateway = 300;
+  bool has_every_operation = false;  // otherwise only transfers
 
   Duration storm{};      // how long faults go on
   Duration fault_gap{};  // on average
@@ -55,6 +56,7 @@ struct Plan {
   // The attacker stays in this seat, takes each successor, and changes its tactics at every fault.
   std::optional<Seat> held_seat;
   bool has_segment_faults = false;
+  bool shares_stores = true;         // otherwise each vault host has its own
   bool has_careless_member = false;  // see GatewayFaults
   bool has_clock_faults = false;
   // For the MovingAttacker: how many seats it takes in all, and how many gateways, which are the last ones.

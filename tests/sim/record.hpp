@@ -1,12 +1,13 @@
 #pragma once
 
 // What gateways asked and what they accepted, and the check that one order of events explains it all. The
-// model here shares no code with src/ledger.
+// check shares no code with src/ledger.
 
 #include <map>
 #include <set>
 
-#include "protocol/journal_entry.hpp"
+#include "client/core/book_payer.hpp"
+#include "client/core/replies.hpp"
 
 namespace keelhold::sim {
 
@@ -15,46 +16,75 @@ struct Span {
   Time ended;
 };
 
-struct SeenVerdict {
-  GatewayId gateway = 0;
-  Transfer transfer;
-  Time when;
-  Outcome outcome = Outcome::ok;
-  Position position = 0;
+using BookKey = std::pair<BookId, KeyDigest>;
+
+struct CallContents {
+  std::vector<CallOperation> operations;
+  bool atomic = false;
+
+  bool operator==(const CallContents&) const = default;
 };
 
-// The gateway was told that this transfer's id was decided at `position` for other contents.
-struct SeenConflict {
+struct SentCall {
+  CallContents contents;
+  Time when;  // for the first time
+};
+
+// A final answer to one attempt.
+struct SeenAnswer {
   GatewayId gateway = 0;
-  Transfer transfer;
-  Position position = 0;
+  BookKey key;
+  CallContents contents;
+  Time when;
+  PayAnswer answer;
 };
 
 struct SeenRead {
   GatewayId gateway = 0;
   AccountId account = 0;
   Span span;
-  Outcome outcome = Outcome::ok;
-  Position position = 0;
-  Amount balance = 0;
   u32 lines_wanted = 0;
-  std::vector<std::pair<Position, JournalEntry>> statement;
+  AccountReply reply;
 };
 
-struct SentTransfer {
-  Transfer transfer;
-  Time when;
+// A member's limits, debt and status, as of that position.
+struct SeenMember {
+  Position position = 0;
+  MemberReading reading;
+};
+
+struct SeenLookUp {
+  BookId book = 0;
+  TransferId id = 0;
+  u64 size_before = 0;             // of the journal that honest replicas had attested when it began
+  std::optional<PageEntry> found;  // nothing: the book has no such id
+};
+
+struct SeenEvents {
+  GatewayId gateway = 0;
+  SequenceNumber after = 0;
+  u64 size_before = 0;
+  std::vector<PageEntry> entries;
+  bool is_all = false;  // the gateway said that there were no more
 };
 
 struct Record {
-  std::map<std::pair<GatewayId, TransferId>, SentTransfer> sent;
-  std::vector<SeenVerdict> verdicts;
-  std::vector<SeenConflict> conflicts;
+  std::multimap<BookKey, SentCall> sent;
+  std::vector<SeenAnswer> answers;
   std::vector<SeenRead> reads;
-  std::set<u64> signed_serials;  // of operators' orders; operator_record.hpp has the rest
+  std::vector<SeenLookUp> look_ups;
+  std::vector<SeenEvents> events;
+  std::set<u64> signed_serials;  // of operators' commands; operator_record.hpp has the rest
+  std::vector<SeenMember> members;
+  u64 ring = limits::remembered_calls;
+
+  void note_sent(const BookKey& key, const CallContents& contents, Time when);
+  void note_sent(const Call& call, Time when) {
+    note_sent({call.book, call.key}, {call.operations, call.atomic}, when);
+  }
 };
 
 // `journal` is the order that the cluster claims. It is believed in nothing else.
-Expected<> check_record(const Opening& opening, const Record& record, std::span<const JournalEntry> journal);
+Expected<> check_record(const Opening& opening, const Record& record, std::span<const Entry> journal);
 
 }  // namespace keelhold::sim

@@ -2,9 +2,10 @@
 
 #include <fmt/ranges.h>
 
-#include "audit/replay.hpp"
+#include "audit/any_entry.hpp"
 #include "disaster/findings.hpp"
 #include "disaster/salvage.hpp"
+#include "ledger/ledger_reads.hpp"
 #include "sim/replacement_drill.hpp"
 
 namespace keelhold::sim {
@@ -46,9 +47,13 @@ void RecoveryDrills::await_entries(Time deadline, u64 size_before) {
 void RecoveryDrills::drill() {
   if (stage_.watch.newest() == nullptr) return;
   DiskCopies present = copy_disks(world_, random_);
+  const DiskCopies witnesses = copy_witnesses(world_);
   for (u64 count = 0; count < wrecks_per_drill; ++count) {
     const Wreck wreck =
         draw_wreck(stage_, random_, present, copies_.empty() ? DiskCopies{} : random_.pick(copies_));
+    Wreck witnessed = wreck;
+    witnessed.disks.insert(witnessed.disks.end(), witnesses.begin(), witnesses.end());
+    recover(witnessed, {});
     if (recover(wreck, {}) || wreck.disks.empty()) continue;
     // Neither choice may spoil what is proved or claimed, even if a liar's locks are accepted.
     LockChoices everybody;
@@ -66,10 +71,8 @@ void RecoveryDrills::drill() {
 bool RecoveryDrills::recover(const Wreck& wreck, std::optional<Seat> trusted, const LockChoices& locks) {
   Recovery recovery;
   const auto append = [&](ByteView entries) {
-    for (codec::Reader reader(entries); !reader.at_end();) {
-      const bool is_entry = reader.read(recovery.journal.emplace_back());
-      KEELHOLD_ASSERT(is_entry);
-    }
+    for (const ByteView entry : split_entries(entries))
+      recovery.journal.push_back(decode_entry(entry).value());
   };
   auto salvaged =
       salvage(stage_.cluster(), {wreck.survivors(), stage_.keys.gateway_keys(), trusted, false, locks},
@@ -83,6 +86,9 @@ bool RecoveryDrills::recover(const Wreck& wreck, std::optional<Seat> trusted, co
     return false;
   }
   append(salvaged->ledger.journal().tail_entries());
+  const LedgerState& state = salvaged->ledger.state();
+  for (const MemberRow& member : state.members())
+    recovery.members.push_back({recovery.journal.size(), report_on(state, ShowMember{member.id}).value()});
   const Descent& descent = salvaged->descent;
   const bool is_complete = must_be_complete(wreck, descent);
   recovery.must_match = std::max(descent.proved_size, is_complete ? journal_size() : 0);
@@ -105,6 +111,8 @@ bool RecoveryDrills::recover(const Wreck& wreck, std::optional<Seat> trusted, co
 bool RecoveryDrills::must_be_complete(const Wreck& wreck, const Descent& descent) const {
   // DiskFaults does not say which disks those are.
   if (descent.trusted || stage_.counts().contains("disks that lost votes beyond f")) return false;
+  // It says Complete, so no rollback excuses it.
+  if (witnessed_logs(descent.survivors, descent.flaws).size() >= stage_.cluster().quorum()) return true;
   const auto is_honest = [&](Seat seat) {
     return !wreck.liars.contains(seat) && !wreck.rolled_back.contains(seat) && !disks_.is_rolled_back(seat);
   };
@@ -112,7 +120,7 @@ bool RecoveryDrills::must_be_complete(const Wreck& wreck, const Descent& descent
                           stage_.cluster().f());
 }
 
-Expected<> RecoveryDrills::check(std::span<const JournalEntry> journal) const {
+Expected<> RecoveryDrills::check(std::span<const Entry> journal) const {
   for (const Recovery& recovery : recoveries_) {
     if (const auto checked = check(recovery, journal); !checked)
       return in_context(recovery.description, checked.error());
@@ -120,23 +128,16 @@ Expected<> RecoveryDrills::check(std::span<const JournalEntry> journal) const {
   return {};
 }
 
-Expected<> RecoveryDrills::check(const Recovery& recovery, std::span<const JournalEntry> journal) const {
+Expected<> RecoveryDrills::check(const Recovery& recovery, std::span<const Entry> journal) const {
   const auto same = static_cast<u64>(std::ranges::mismatch(journal, recovery.journal).in1 - journal.begin());
   if (same < recovery.must_match) return failure("entry {} is missing, or is not the cluster's", same);
   // The rest need not be what the cluster went on to decide. But it must have been asked for, and obey the
   // rules.
-  const Opening& opening = world_.plan.shape.opening;
-  Record asked{.sent = world_.record.sent, .signed_serials = world_.record.signed_serials};
-  for (const JournalEntry& entry : recovery.journal) {
-    // Copies of its outbox may have sent several transfers under one id, and the record has at most one.
-    if (world_.plan.has_careless_member && entry.kind == EntryKind::transfer &&
-        entry.gateway == opening.gateways - 1)
-      asked.sent[{entry.gateway, entry.id}] = {entry.transfer()};
-  }
-  KEELHOLD_TRY(check_record(opening, asked, recovery.journal));
-  Replay replay(opening);
-  for (const JournalEntry& entry : recovery.journal) KEELHOLD_TRY(replay.apply(entry));
-  return {};
+  const Record asked{.sent = world_.record.sent,
+                     .signed_serials = world_.record.signed_serials,
+                     .members = recovery.members,
+                     .ring = world_.record.ring};
+  return check_record(world_.plan.shape.opening, asked, recovery.journal);
 }
 
 }  // namespace keelhold::sim

@@ -16,7 +16,7 @@ inline constexpr std::array recovery_drill_events{
     "histories forged for a recovery",
     "old disks forged for a recovery",
     "recoveries refused after a stale lock",
-    "recoveries that paid a void id or its replacement",
+    "recoveries that paid a cancelled key or its replacement",
 };
 
 bool has_recovery_drills(u64 seed);
@@ -29,13 +29,14 @@ class RecoveryDrills {
  public:
   RecoveryDrills(World& world, const DiskFaults& disks, u64 seed);
 
-  Expected<> check(std::span<const JournalEntry> journal) const;
+  Expected<> check(std::span<const Entry> journal) const;
 
  private:
   struct Recovery {
     std::string description;
-    std::vector<JournalEntry> journal;
-    u64 must_match = 0;  // this many entries must be the cluster's own
+    std::vector<Entry> journal;
+    std::vector<SeenMember> members;  // as the recovered ledger has them
+    u64 must_match = 0;               // this many entries must be the cluster's own
   };
 
   u64 journal_size() const;
@@ -43,7 +44,7 @@ class RecoveryDrills {
   void drill();
   bool recover(const Wreck& wreck, std::optional<Seat> trusted, const LockChoices& locks = {});
   bool must_be_complete(const Wreck& wreck, const Descent& descent) const;
-  Expected<> check(const Recovery& recovery, std::span<const JournalEntry> journal) const;
+  Expected<> check(const Recovery& recovery, std::span<const Entry> journal) const;
 
   World& world_;
   const DiskFaults& disks_;

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "audit/any_entry.hpp"
 #include "consensus/cut.hpp"
 #include "disaster/salvage.hpp"
 #include "disaster/trail.hpp"
@@ -14,8 +15,8 @@ namespace keelhold::sim {
 namespace {
 
 constexpr u64 endings_per_drill = 6;
-// Above every id that gateway 0 has used.
-constexpr TransferId void_id = u64{1} << 32;
+constexpr KeyDigest cancelled_key{1};
+constexpr KeyDigest new_key{2};
 constexpr View stale_view{7};
 constexpr View next_view{8};
 
@@ -57,8 +58,10 @@ class Ending {
     return seats;
   }
 
-  SharedBatch batch_after(const Tip& tip, TransferId floor, const Operation& operation) const {
-    return make_batch(header_after(chain_.terms.epoch, tip), {stage_.keys.request(0, {operation}, floor)});
+  SharedBatch batch_after(const Tip& tip, const KeyDigest& key, const CallOperation& operation) const {
+    // The replacement is sent once the cancellation has been answered.
+    const Call call{0, key, last_id_ + (key == new_key ? 1 : 0), false, {operation}};
+    return make_batch(header_after(chain_.terms.epoch, tip), {stage_.keys.body_request(0, {{call}})});
   }
 
   Block block_with(u64 blocks_ahead, const Tips& tips) const {
@@ -118,13 +121,12 @@ class Ending {
   }
 
   Expected<> recover(std::optional<Seat> trusted, const LockChoices& locks = {}) {
-    std::set<TransferId> paid;
+    std::set<KeyDigest> paid;
     const auto note = [&](ByteView entries) {
-      JournalEntry entry;
-      for (codec::Reader reader(entries); !reader.at_end() && reader.read(entry);) {
-        if (entry.kind == EntryKind::transfer && entry.gateway == 0 && entry.id >= void_id &&
-            entry.outcome == Outcome::ok)
-          paid.insert(entry.id);
+      for (const ByteView bytes : split_entries(entries)) {
+        const Entry entry = decode_entry(bytes).value();
+        if (entry.moves_money() && (entry.first.key == cancelled_key || entry.first.key == new_key))
+          paid.insert(entry.first.key);
       }
       return Expected<>{};
     };
@@ -137,13 +139,13 @@ class Ending {
       return {};
     }
     KEELHOLD_TRY(note(salvaged->ledger.journal().tail_entries()));
-    if (!paid.empty()) stage_.count("recoveries that paid a void id or its replacement");
+    if (!paid.empty()) stage_.count("recoveries that paid a cancelled key or its replacement");
     const std::string who =
         fmt::format("a recovery from seats {}, trusting {} and accepting {},", salvaged->descent.survivors,
                     trusted ? int{*trusted} : -1, locks.accepted);
-    if (paid.size() > 1) return failure("{} paid both a void id and its replacement", who);
-    if (paid.contains(void_id) && !witnesses_.empty())
-      return failure("{} paid an id that seats {} show to be void", who, witnesses_);
+    if (paid.size() > 1) return failure("{} paid both a cancelled key and its replacement", who);
+    if (paid.contains(cancelled_key) && !witnesses_.empty())
+      return failure("{} paid a key that seats {} show to be cancelled", who, witnesses_);
     return {};
   }
 
@@ -155,11 +157,12 @@ class Ending {
   const AccountId debit_;
   const bool is_same_payment_ = random_.percent(50);
   const AccountId credit_ = debit_ == 0 ? 1 : 0;
+  const TransferId last_id_ = state_.ledger().state().books()[0].last_id;
   const SharedBatch payment_ =
-      batch_after(tip_in(chain_.tips, {0}), void_id, Transfer{void_id, debit_, credit_, 1});
-  const SharedBatch voiding_ = batch_after(tip_in(chain_.tips, {1}), void_id + 1, ReadNextId{});
-  const SharedBatch replacement_ = batch_after(
-      voiding_->tip(), void_id + 1, Transfer{void_id + 1, debit_, credit_, is_same_payment_ ? 1U : 2U});
+      batch_after(tip_in(chain_.tips, {0}), cancelled_key, MakeTransfer{debit_, credit_, 1});
+  const SharedBatch voiding_ = batch_after(tip_in(chain_.tips, {1}), cancelled_key, CancelKey{});
+  const SharedBatch replacement_ =
+      batch_after(voiding_->tip(), new_key, MakeTransfer{debit_, credit_, is_same_payment_ ? 1U : 2U});
   const Block stale_ = block_with(1, {payment_->tip()});
   const Block rival_ = block_with(1, {voiding_->tip()});
   const Block after_ = block_with(2, {replacement_->tip()});
@@ -201,7 +204,8 @@ Expected<> drill_replacements(Stage& stage, Random& random, const DiskCopies& pr
   const Ledger& ledger = trail.state->ledger();
   const Opening& opening = stage.cluster().genesis().opening;
   AccountId debit = 0;
-  while (debit < opening.accounts && ledger.accounts()[debit].balance < 3) debit += opening.institutions;
+  while (debit < opening.accounts && ledger.state().accounts()[debit].balance < 3)
+    debit += opening.institutions;
   if (debit >= opening.accounts) return {};
   const DiskCopies disks = disks_at(stage.cluster(), trail, sound.disks);
   for (u64 count = 0; count < endings_per_drill; ++count)

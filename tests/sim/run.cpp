@@ -114,17 +114,19 @@ void await_renewal(World& world, Renewal& renewal, Duration limit) {
   }
 }
 
-void audit(World& world, const Operators& operators, GatewayFaults& careless, const RecoveryDrills& drills) {
+void audit(World& world, const Operators& operators, const RecoveryDrills& drills) {
   Stage& stage = world.stage;
   if (stage.failure()) return;
   const auto journal = read_journal(stage, history_limit);
   if (!journal) return stage.fail("{}{}", journal.error().message, world.describe_seats());
-  if (const auto checked = careless.check(*journal); !checked)
-    return stage.fail("{}", checked.error().message);
   if (const auto checked = check_record(world.plan.shape.opening, world.record, *journal); !checked) {
     return stage.fail("{}", checked.error().message);
   }
   if (const auto checked = check_operator_record(operators.record(), *journal); !checked) {
+    return stage.fail("{}", checked.error().message);
+  }
+  if (const auto checked = check_house_record(world.plan.shape.opening, operators.house_record(), *journal);
+      !checked) {
     return stage.fail("{}", checked.error().message);
   }
   if (const auto checked = drills.check(*journal); !checked) return stage.fail("{}", checked.error().message);
@@ -133,10 +135,14 @@ void audit(World& world, const Operators& operators, GatewayFaults& careless, co
       return holds_history(stage.cluster(), seat->store(), *journal);
     });
   });
+  for (const Entry& entry : *journal) {
+    if (entry.verdict == Verdict::ok) stage.count(fmt::format("entries: {}", to_string(entry.type())));
+    if (entry.verdict != Verdict::ok) stage.count(fmt::format("declines: {}", to_string(entry.verdict)));
+  }
   stage.count("segments sealed", journal->size() / stage.cluster().segment_entries());
   stage.count("handovers", stage.watch.newest()->epoch.value - stage.watch.newest()->era);
   stage.count("eras begun", stage.watch.newest()->era);
-  if (world.record.verdicts.empty() || world.record.reads.empty()) stage.fail("the run exercised nothing");
+  if (world.record.answers.empty() || world.record.reads.empty()) stage.fail("the run exercised nothing");
 }
 
 RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
@@ -188,12 +194,12 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
          [&] { return clock_faults.has_healed(); });
   expect(world, "a seat is not whole after a stolen warden", rebuild_limit,
          [&] { return thief.has_healed(); });
-  expect(world, "a gateway with a good outbox cannot pay", answer_limit,
+  expect(world, "a gateway of the careless member lacks an answer", answer_limit,
          [&] { return careless.has_healed(); });
   operators.finish();
   workload.finish();
   await_answers(world);
-  audit(world, operators, careless, drills);
+  audit(world, operators, drills);
 
   stage.count("simulated seconds", static_cast<u64>(in_seconds(stage.scheduler.elapsed())));
   stage.count("messages", stage.network.messages_sent());

@@ -28,11 +28,12 @@ SeatMachines::SeatMachines(Stage& stage, WardenSettings settings, Duration skew)
       settings_(std::move(settings)),
       key_(TestCluster::warden_key(settings_.seat)),
       warden_skew_(stage.draw_skew(skew)) {
-  settings_.shared_store = true;
   settings_.hosts = pool_of(stage.cluster(), seat());
+  if (!stage.cluster().genesis().seats[seat()].vault_hosts.empty())
+    vault_host_ = settings_.first_vault_host();
   for (HostId host = 0; host < settings_.hosts.size(); ++host) {
     hosts_.push_back(std::make_unique<Host>(
-        stage, site_of(seat(), host), settings_.hosts[host], stage.draw_skew(skew), store_,
+        stage, site_of(seat(), host), settings_.hosts[host], stage.draw_skew(skew), store_of(host),
         [this, host](const AgentReport& report) { on_agent_report(host, report); }));
     hosts_.back()->find_witness = [this](const Address& address) -> Host* {
       const auto found = std::ranges::find(settings_.hosts, address, &PoolHost::witness);
@@ -169,6 +170,7 @@ void SeatMachines::send_to_agent(HostId host, const ToAgent& message) {
   if (const auto* relay = std::get_if<Relay>(&message); relay != nullptr) {
     const auto* grant = std::get_if<Grant>(&relay->message);
     if (grant != nullptr && on_lease) on_lease(grant->lease);
+    if (grant != nullptr && grant->lease.terms.role == Role::vault) vault_host_ = host;
     if (grant != nullptr && !grant->witnesses.empty() && grant->lease.terms.incarnation != first_incarnation)
       chosen_witnesses_[grant->lease.terms.incarnation] = grant->witnesses;
   }

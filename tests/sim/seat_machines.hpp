@@ -36,8 +36,10 @@ class SeatMachines final : WardenLinks {
   Term term() const { return term_; }
   const WardenSettings& settings() const { return settings_; }
   const std::vector<std::unique_ptr<Host>>& hosts() const { return hosts_; }
-  MemoryFiles& store() { return store_; }
-  const MemoryFiles& store() const { return store_; }
+  // That of the host on which a vault was last leased.
+  MemoryFiles& store() { return store_of(vault_host_); }
+  const MemoryFiles& store() const { return stores_.at(settings_.shared_store ? 0 : vault_host_); }
+  MemoryFiles& store_of(HostId host) { return stores_[settings_.shared_store ? 0 : host]; }
   MemoryFiles& warden_disk() { return warden_disk_; }
   // Each is null while the warden is down.
   Warden* warden() { return running_ ? running_->warden.get() : nullptr; }
@@ -86,7 +88,8 @@ class SeatMachines final : WardenLinks {
   u64 power_cuts_ = 0;
   Duration warden_skew_;
   MemoryFiles warden_disk_;
-  MemoryFiles store_;
+  std::map<HostId, MemoryFiles> stores_;
+  HostId vault_host_ = 0;
   std::vector<std::unique_ptr<Host>> hosts_;
   std::map<Incarnation, std::vector<HostId>> chosen_witnesses_;
   std::unique_ptr<Running> running_;

@@ -46,7 +46,7 @@ void SiegeWatch::on_batch(const Lease& writer, const Batch& batch) {
     // A faulty gateway's request may be forged, and is then refused.
     const Request request = batch.request(index);
     const auto* of_gateway = std::get_if<GatewayRequest>(&request);
-    if (of_gateway != nullptr && of_gateway->order.gateway >= world_.members.size()) continue;
+    if (of_gateway != nullptr && of_gateway->command.gateway >= world_.members.size()) continue;
     const auto [found, is_new] = waits_.try_emplace({batch.lane, batch.request_digest(index)});
     Wait& wait = found->second;
     if (is_new || !wait.is_packed) wait = {terms.key, batch.id(), stage_.now(), wait.earlier};

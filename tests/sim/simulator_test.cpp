@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "ledger/test_ledger.hpp"
 #include "sim/audit.hpp"
+#include "sim/house_record.hpp"
 #include "sim/record.hpp"
 #include "sim/run.hpp"
 
@@ -122,24 +124,37 @@ TEST_F(Watch, NoticesARivalOfABlockThatAFaultyReplicasCommitDecided) {
 class RecordCheck : public testing::Test {
  protected:
   RecordCheck() {
-    add({1, 0, 1, 70}, Outcome::ok, 1s);
-    add({2, 0, 1, 70}, Outcome::insufficient_funds, 3s);
-    record.reads.push_back({0, 0, {at(5s), at(6s)}, Outcome::ok, 2, 30, 10, {{0, journal[0]}}});
+    add(1s);
+    add(3s);
+    record.reads.push_back(
+        {0, 0, {at(5s), at(6s)}, 10, {.position = 2, .balance = 30, .lines = {{0, seen(0)}}}});
+    record.events.push_back({0, 0, 2, ledger.feed(0).entries, true});
+    record.look_ups.push_back({0, 2, 2, ledger.feed(0).entries[1]});
   }
 
   static Time at(Duration time) { return start_of_time + time; }
 
-  void add(const Transfer& transfer, Outcome outcome, Duration sent) {
-    record.sent[{0, transfer.id}] = {transfer, at(sent)};
-    record.verdicts.push_back({0, transfer, at(sent + 1s), outcome, journal.size()});
-    journal.push_back(
-        {EntryKind::transfer, outcome, 0, transfer.id, transfer.debit, transfer.credit, transfer.amount});
+  Entry seen(Position position) const { return decode_view(ledger.feed(0).entries[position].view).value(); }
+
+  void add(Duration sent) {
+    const Call call = ledger.call_of(0, {MakeTransfer{0, 1, 70}});
+    record.note_sent(call, at(sent));
+    record.answers.push_back(
+        {0, {0, call.key}, {call.operations}, at(sent + 1s), {PayStatus::decided, execute(call)}});
   }
 
-  bool passes() const { return check_record({2, 1, 1, 100}, record, journal).has_value(); }
+  CallResult execute(const Call& call) {
+    const CallResult result = ledger.call(0, call);
+    journal.push_back(ledger.last_entry());
+    return result;
+  }
 
+  bool passes() const { return check_record(ledger.shape().opening, record, journal).has_value(); }
+  void keep_only_answers() { record = {record.sent, record.answers}; }
+
+  TestLedger ledger{{.opening = {2, 2, 2, 100}, .ring = 0}};
   Record record;
-  std::vector<JournalEntry> journal;
+  std::vector<Entry> journal;
 };
 
 TEST_F(RecordCheck, PassesARightRecord) {
@@ -147,29 +162,29 @@ TEST_F(RecordCheck, PassesARightRecord) {
 }
 
 TEST_F(RecordCheck, CatchesAWrongBalance) {
-  ++record.reads[0].balance;
+  ++record.reads[0].reply.balance;
   EXPECT_FALSE(passes());
 }
 
 TEST_F(RecordCheck, CatchesAShortStatement) {
-  record.reads[0].statement.clear();
+  record.reads[0].reply.lines.clear();
   EXPECT_FALSE(passes());
 }
 
 TEST_F(RecordCheck, CatchesAStaleRead) {
-  record.reads[0].position = 1;
+  record.reads[0].reply.position = 1;
   EXPECT_FALSE(passes());
 }
 
 TEST_F(RecordCheck, CatchesALostVerdict) {
-  record.reads.clear();
+  keep_only_answers();
   journal.pop_back();
   EXPECT_FALSE(passes());
 }
 
 TEST_F(RecordCheck, CatchesAnOverdraft) {
-  record.reads.clear();
-  record.verdicts[1].outcome = journal[1].outcome = Outcome::ok;
+  keep_only_answers();
+  record.answers[1].answer.result.verdict = journal[1].verdict = Verdict::ok;
   EXPECT_FALSE(passes());
 }
 
@@ -179,8 +194,86 @@ TEST_F(RecordCheck, CatchesAnIdDecidedTwice) {
 }
 
 TEST_F(RecordCheck, CatchesATransferThatNobodySent) {
-  journal.push_back(journal[1]);
-  journal.back().id = 3;
+  execute(ledger.call_of(1, {MakeTransfer{1, 0, 1}}));
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAKeyThatPaidTwice) {
+  execute({0, journal[0].first.key, 2, false, {MakeTransfer{0, 1, 70}}});
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAKeyThatPaidAgainAfterALeapOfTheClocks) {
+  keep_only_answers();
+  record.ring = 0;
+  ledger.block(std::chrono::days{234});
+  execute({0, journal[0].first.key, 2, false, {MakeTransfer{0, 1, 70}}});
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAWrongDebt) {
+  record.members.push_back({2, std::get<MemberReading>(ledger.read(0, ReadMember{}))});
+  EXPECT_TRUE(passes());
+  record.members[0].reading.debt += 1;
+  EXPECT_FALSE(passes());
+}
+
+TEST(HouseCheck, CatchesAUsedUpStopAnUnwantedClosingAndWrongTotals) {
+  TestLedger ledger;
+  ledger.call(0, MakeTransfer{0, 1, 70});
+  ledger.numbered(ResumeMember{1, ledger.stop(SuspendMember{1, 0}).position});
+  const HouseRecord right{
+      {SuspendMember{1, 0}, SuspendMember{1, 1}},
+      {{SuspendMember{1, 0}, 3, ledger.stop(SuspendMember{1, 0})},
+       {SuspendMember{1, 1}, 3, ledger.stop(SuspendMember{1, 1})}},
+      {{1, 4, ledger.clerk(CloseWindow{1})}},
+      {{1, 8, 8, WindowStatement{WindowState::closed, {{0, {1, {70}}}, {1, {0, {}, 1, {70}}}, {2}}}}}};
+  std::vector<Entry> journal;
+  while (journal.size() < ledger.journal().size()) journal.push_back(ledger.entry(journal.size()));
+  const auto passes = [&](const std::function<void(HouseRecord&)>& change) {
+    HouseRecord record = right;
+    change(record);
+    return check_house_record(ledger.shape().opening, record, journal).has_value();
+  };
+  EXPECT_TRUE(passes([](HouseRecord& /*right*/) {}));
+  EXPECT_FALSE(passes([](HouseRecord& record) { record.signed_stops.pop_back(); }));
+  EXPECT_FALSE(
+      passes([](HouseRecord& record) { record.stops[0].result.disposition = Disposition::already; }));
+  EXPECT_FALSE(passes([](HouseRecord& record) { record.stops[0].size_before = 4; }));
+  EXPECT_FALSE(passes([](HouseRecord& record) { record.closings.clear(); }));
+  EXPECT_FALSE(
+      passes([](HouseRecord& record) { record.windows[0].statement->members[1].totals.received += 1; }));
+}
+
+TEST_F(RecordCheck, CatchesAVerdictForOtherContents) {
+  record.answers[0].contents.operations = {MakeTransfer{0, 1, 71}};
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAReplayThatIsToldAsNew) {
+  record.answers.push_back(record.answers[0]);
+  EXPECT_FALSE(passes());
+  record.answers.back().answer.is_replay = true;
+  EXPECT_TRUE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAGapInAFeed) {
+  record.events[0] = {0, 0, 2, {record.events[0].entries[1]}};
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAFeedThatEndsEarly) {
+  record.events[0].entries.pop_back();
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAnOpenSideOfAnotherMember) {
+  record.events[0].entries[0].view.second = ledger.feed(1).entries[0].view.second;
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAnIdThatIsDenied) {
+  record.look_ups[0].found.reset();
   EXPECT_FALSE(passes());
 }
 

@@ -68,6 +68,8 @@ class Stage {
   const Cluster& cluster() const { return keys.cluster(); }
   Random& random() { return scheduler.random(); }
   Time now() const { return scheduler.now(); }
+  // By the newest header that honest replicas have attested.
+  u64 journal_size() const { return watch.newest() != nullptr ? watch.newest()->journal_size : 0; }
 
   // The edges are where a clock does harm.
   Duration draw_skew(Duration most) { return random().one_of({-most, most, random().between(-most, most)}); }

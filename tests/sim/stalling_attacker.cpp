@@ -101,6 +101,8 @@ void StallingAttacker::change_tactics() {
               .baits = random.percent(60),
               .baits_leader_only = random.percent(50),
               .baits_through_door = world_.plan.wardens.doors > 0 && random.percent(25),
+              .baits_fewer = random.percent(40),
+              .baits_with_rivals = random.percent(40),
               .leaves_gap = random.percent(60)};
   if (random.percent(75)) tactics_.withdraws_after = random.between(0us, 2ms);
   tactics_.hands_over = world_.plan.stalling->has_wardens && random.percent(30);
@@ -244,7 +246,7 @@ void StallingAttacker::give_up_door() {
   }
 }
 
-// As many honest seats get the batch as make a quorum with the held ones.
+// As many honest seats get the batch as make a quorum, or a proof, with the held ones.
 void StallingAttacker::tend_bait() {
   Process* writer = tactics_.baits && !flood_ ? bait_writer() : nullptr;
   if (writer == nullptr) return;
@@ -258,16 +260,20 @@ void StallingAttacker::tend_bait() {
 
   const Cluster& cluster = stage_.cluster();
   const SeatBits leader = SeatBits().set(*held_->leader);
-  const SeatBits holders = tactics_.baits_leader_only
-                               ? leader | held_->draw(held_->honest & ~leader, cluster.f())
-                               : held_->draw(held_->honest, cluster.weak_quorum());
+  const std::size_t more = tactics_.baits_fewer ? 0 : cluster.f();
+  const SeatBits holders = tactics_.baits_leader_only ? leader | held_->draw(held_->honest & ~leader, more)
+                                                      : held_->draw(held_->honest, more + 1);
   bait.shown_to = tactics_.baits_leader_only
                       ? leader
                       : held_->draw(held_->honest, held_->random.between(1, cluster.quorum()));
   bait.laid_at = stage_.now();
-  const std::vector<Request> requests{stage_.keys.request(stranger, {ReadNextId{}})};
+  const std::vector<Request> requests{stage_.keys.read_request(stranger, {ReadMember{}})};
   bait.batch = bait.lane.append(held_->epoch, requests);
   tell(writer->node(), holders, OrderingMessage(bait.batch));
+  if (tactics_.baits_with_rivals) {
+    tell(writer->node(), ~holders, OrderingMessage(make_batch(*bait.batch, {requests[0], requests[0]})));
+    stage_.count("rival batches as bait");
+  }
   if (!tactics_.leaves_gap) return;
   BatchHeader beyond = *bait.batch;
   beyond.number += limits::lane_batches + 8;

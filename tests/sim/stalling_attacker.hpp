@@ -39,6 +39,8 @@ class StallingAttacker {
     bool baits = false;
     bool baits_leader_only = false;
     bool baits_through_door = false;
+    bool baits_fewer = false;        // one honest seat, which makes a proof with the held ones
+    bool baits_with_rivals = false;  // for the seats that do not get the bait
     bool leaves_gap = false;  // a batch that can never be listed makes the leader wait after each proposal
     std::optional<Duration> withdraws_after;
     // These two need the wardens.

@@ -1,5 +1,7 @@
 #include "sim/workload.hpp"
 
+#include <ranges>
+
 namespace keelhold::sim {
 namespace {
 
@@ -19,6 +21,7 @@ void Workload::finish() {
   for (const auto& member : world_.members) {
     member->pay(std::array{draw_payment(*member)});
     member->read(draw_account(member->id() % opening.institutions), whole_statement);
+    member->follow_feed(PageQuery::max_entries);
     ask_again(*member);
   }
 }
@@ -40,26 +43,76 @@ void Workload::act_later(Member& member) {
 void Workload::act(Member& member) {
   if (member.runtime() == nullptr || member.runtime()->paused()) return;
   const u64 choice = random_.below(100);
-  if (choice < 60 && member.transfers().size() < world_.plan.most_transfers_per_gateway) {
-    std::vector<Payment> payments(random_.percent(90) ? 1 : random_.between(2, 20));
-    for (Payment& payment : payments) payment = draw_payment(member);
-    member.pay(payments, random_.one_of<Duration>({100ms, 1h}));
+  if (choice < 60 && member.operations() < world_.plan.most_transfers_per_gateway) {
+    member.call(draw_call(member), random_.one_of<Duration>({100ms, 1h}));
   } else if (choice < 90) {
     member.read(draw_account(member.id() % world_.plan.shape.opening.institutions),
                 random_.one_of<u32>({0, 0, 0, 1, 5, 40}));
   } else {
     ask_again(member);
   }
+  if (world_.plan.has_operators && random_.percent(10)) member.read_own_limits();
+  if (random_.percent(8))
+    member.follow_feed(random_.one_of<u16>({20, 100, 1000}), random_.one_of<Duration>({0s, 0s, 50ms, 500ms}));
 }
 
 void Workload::ask_again(Member& member) {
-  // The newest may be on disk while the gateway has yet to hear so.
-  const auto& all = member.transfers();
-  if (all.empty() || member.is_saving()) return;
-  Transfer transfer = random_.pick(all);
-  if (random_.percent(20)) return member.look_up(transfer.id);
-  if (random_.percent(25)) ++transfer.amount;
-  member.ask_again(transfer);
+  if (member.answered_calls().empty()) return;
+  if (random_.percent(20)) return member.look_up(random_.between(1, member.operations() + 1));
+  KeyedCall call = random_.pick(member.answered_calls());
+  if (random_.percent(25)) {
+    auto* transfer = std::get_if<MakeTransfer>(&random_.pick(call.contents.operations));
+    if (transfer != nullptr) ++transfer->amount;
+    if (transfer == nullptr) call.contents = draw_call(member);
+  }
+  member.ask_again(call);
+}
+
+CallContents Workload::draw_call(const Member& member) {
+  CallContents call{.atomic = world_.plan.has_every_operation && random_.percent(10)};
+  for (u64 count = random_.percent(call.atomic ? 30 : 90) ? 1 : random_.between(2, call.atomic ? 3 : 20);
+       count > 0; --count)
+    call.operations.push_back(draw_operation(member, call.atomic));
+  return call;
+}
+
+CallOperation Workload::draw_operation(const Member& member, bool is_atomic) {
+  Payment payment = draw_payment(member);
+  if (!world_.plan.has_every_operation) return payment;
+  if (random_.percent(20)) {
+    payment.details = {static_cast<MemberId>(random_.below(2)), std::string(random_.below(36), 'e'),
+                       std::string(random_.below(141), 'r')};
+  }
+  const u64 choice = random_.below(is_atomic ? 60 : 100);
+  if (choice < 40) return payment;
+  if (choice < 60) return PlaceHold{payment, random_.one_of<u32>({0, 1, 5, 5, 30})};
+  const auto part = random_.one_of<std::optional<Amount>>({std::nullopt, payment.amount / 4});
+  if (choice < 72) return CaptureHold{draw_event(EntryType::hold).position, part};
+  if (choice < 79) return VoidHold{draw_event(EntryType::hold).position};
+  if (choice < 90) {
+    const auto [position, view] = draw_event(EntryType::transfer);
+    const EntryHead& paid = view.head;
+    return ReturnPayment{paid.credit,
+                         paid.debit,
+                         part.value_or(paid.amount),
+                         {},
+                         {position, paid.amount, paid.time, {'A', 'C', '0', '4'}}};
+  }
+  if (choice < 92) return OpenOwnAccounts{static_cast<u32>(random_.below(3))};
+  if (choice < 98)
+    return SetAccountState{payment.debit,
+                           static_cast<AccountState>(random_.percent(70) ? 0 : random_.below(4))};
+  return CancelKey{};
+}
+
+PageEntry Workload::draw_event(EntryType type) {
+  for (const SeenEvents& seen : std::views::reverse(world_.record.events)) {
+    for (const PageEntry& event : std::views::reverse(seen.entries)) {
+      const EntryHead& head = event.view.head;
+      if (head.type == static_cast<u8>(type) && head.verdict == 0 && random_.percent(50)) return event;
+    }
+  }
+  return {};
 }
 
 Payment Workload::draw_payment(const Member& member) {

@@ -8,10 +8,12 @@ namespace keelhold::sim {
 World::World(u64 seed, const Plan& chosen, Verbosity verbosity)
     : plan(chosen), stage(seed, plan.shape, verbosity) {
   stage.network.weather = plan.weather;
+  record.ring = plan.shape.remembered_calls;
   stage.job_times = plan.job_times;
   for (Seat seat = 0; seat < plan.shape.seats; ++seat) {
     WardenSettings settings = plan.wardens;
     settings.seat = seat;
+    settings.shared_store = plan.shares_stores;
     seats.emplace_back(std::make_unique<SeatMachines>(stage, settings, plan.skew))->boot();
   }
   const GatewayId others = plan.faulty_gateways + (plan.has_careless_member ? 1 : 0);

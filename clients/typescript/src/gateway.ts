@@ -1,49 +1,9 @@
 // A client of `keelhold gateway`, as ../openapi.yaml describes it.
 
-/** Amounts are in minor units. */
-export interface Payment {
-  debit: bigint;
-  credit: bigint;
-  amount: bigint;
-  /** Up to 16 ASCII characters, or 32 hexadecimal digits. */
-  reference?: string | null;
-}
-
-interface Decided extends Payment {
-  reference: string;
-  id: bigint;
-  position: bigint;
-}
-
-export type Outcome =
-  | ({ status: "settled" } & Decided)
-  | ({ status: "declined"; reason: "invalid" | "forbidden" | "insufficient_funds" } & Decided)
-  /** It was held back and given up. Nothing has moved under its key, and nothing will. */
-  | { status: "discarded"; id: bigint; position: bigint; detail: string }
-  /** Unpaid, unless by another copy of the outbox. It waits for the gateway's owner to release or discard it; ask again after that. */
-  | { status: "held"; id: Id; detail: string }
-  /** No failure: it may have settled, or yet settle. Call again with the same key. */
-  | { status: "unknown"; id?: Id; detail: string };
-
-/** A number once it has a verdict. Before that it is one word with its origin, as "17-8812": store all of it. */
-export type Id = bigint | string;
-
-/** The gateway that a request is meant for. Any other refuses it, since keys and ids are each gateway's own. */
-export interface Via {
-  gateway: number;
-}
-
-export interface Balance {
-  account: bigint;
-  balance: bigint;
-  /** The balance is that after exactly the journal's entries below this. */
-  position: bigint;
-}
-
-export interface StatementLine extends Decided {
-  gateway: number;
-  time: Date;
-}
+import type {
+  AccountState, Balance, BatchOutcome, CaptureOutcome, Event, EventPage, Health, Hold, HoldOutcome, Id, Member, OpeningOutcome, Outcome,
+  Payment, Return, ReturnOutcome, SettlementWindow, StatementLine, StateOutcome, Via, VoidOutcome,
+} from "./types.js";
 
 /** The gateway refused a request. The message says what to change. */
 export class ProblemError extends Error {
@@ -56,6 +16,8 @@ export interface GatewayOptions {
   token?: string;
   /** How long a call keeps retrying. The default is a minute, and Infinity is allowed. */
   patienceMs?: number;
+  /** With several URLs: how long one gateway may be silent before the next is tried. The default is 15 s. */
+  attemptMs?: number;
 }
 
 interface Reply {
@@ -68,46 +30,118 @@ const LONGEST_PAUSE_MS = 2000;
 // setTimeout() takes anything longer for 1 ms.
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const LINES_PER_PAGE = 200;
-const BIG_FIELDS = new Set(["id", "debit", "credit", "amount", "position", "account", "balance"]);
+// Longer than a gateway's default timeout, so that only one that hangs is given up.
+const ATTEMPT_MS = 15_000;
+const FOLLOW_WAIT_SECONDS = 20;
+const BIG_FIELDS = new Set([
+  "id", "debit", "credit", "amount", "position", "account", "balance", "reserved", "available", "sequence", "timeout", "hold",
+  "original", "count", "net_debit_cap", "max_accounts", "max_holds", "max_returns", "window", "sum", "net", "funded", "defunded", "debt",
+]);
+const STATUSES = new Set(["settled", "pending", "done", "declined", "discarded", "unknown"]);
 
 export class Gateway {
-  private readonly url: string;
+  private readonly urls: string[];
+  private current = 0;
 
-  constructor(url: string | URL = "http://127.0.0.1:8470", private readonly options: GatewayOptions = {}) {
-    const base = new URL(url);
-    if (!/^https?:$/.test(base.protocol) || base.search || base.hash || base.username || base.password) {
-      throw new TypeError("The gateway's URL must begin with http:// or https://, and have no query, fragment or user.");
-    }
-    this.url = base.origin + base.pathname.replace(/\/+$/, "");
+  /** With several URLs, all of one member's gateways, a request that fails at one goes on at the next. */
+  constructor(url: string | URL | (string | URL)[] = "http://127.0.0.1:8470", private readonly options: GatewayOptions = {}) {
+    this.urls = [url].flat().map(baseOf);
+    if (this.urls.length === 0) throw new TypeError("Give the URL of at least one gateway.");
+    if (!((options.attemptMs ?? ATTEMPT_MS) > 0)) throw new TypeError("attemptMs must be a positive number of milliseconds.");
     if (options.token === "") throw new TypeError("The token is empty: give one, or leave it out.");
     if (Number.isNaN(options.patienceMs)) throw new TypeError("patienceMs must be a number of milliseconds.");
   }
 
   /**
-   * Pays at most once for each `key`. Store the key and the gateway's number with the order before calling,
-   * and after `unknown` or a crash call again with both. Throws only if this call is sure to have paid nothing,
+   * Pays at most once for each `key`. Make it with newKey(), and store it with the order before calling.
+   * After `unknown` or a crash, call again with it. Throws only if this call is sure to have paid nothing,
    * which says nothing about an earlier call with the key. After any other refusal the outcome is `unknown`,
    * with the reason in `detail`: a proxy may have sent the request twice, and shown only the second answer.
    */
-  async transfer(key: string, payment: Payment, via: Via): Promise<Outcome> {
-    const { reply, trouble } = await this.pay("/v1/transfers", key, via, payment);
-    return reply?.body ?? { status: "unknown", detail: trouble };
+  transfer(key: string, payment: Payment, via?: Via): Promise<Outcome> {
+    return this.call("/v1/transfers", key, via, payment);
   }
 
-  /** The same for up to 1,000 payments. They execute in order, and each has its own outcome. */
-  async batch(key: string, payments: Payment[], via: Via): Promise<Outcome[]> {
-    const { reply, trouble } = await this.pay("/v1/batches", key, via, { transfers: payments });
+  /** Reserves the money until it is captured or voided, or expires. Every call with a key follows the rules of transfer(). */
+  hold(key: string, hold: Omit<Hold, "pending">, via?: Via): Promise<HoldOutcome> {
+    return this.call("/v1/transfers", key, via, { ...hold, pending: true });
+  }
+
+  /** Pays all or part of the hold at that position, and frees the rest. Either party may, once. */
+  capture(key: string, hold: bigint, part: { amount?: bigint } = {}, via?: Via): Promise<CaptureOutcome> {
+    return this.call(`${entryPath(hold)}/capture`, key, via, part);
+  }
+
+  /** Frees the hold at that position. Only the payee may. */
+  voidHold(key: string, hold: bigint, via?: Via): Promise<VoidOutcome> {
+    return this.call(`${entryPath(hold)}/void`, key, via, {});
+  }
+
+  /** Pays back all or part of the transfer or capture that you received at that position. */
+  returnPayment(key: string, original: bigint, back: Return, via?: Via): Promise<ReturnOutcome> {
+    return this.call(`${entryPath(original)}/returns`, key, via, back);
+  }
+
+  /** One by default, and up to 1,000. */
+  openAccounts(key: string, opening: { count?: bigint; reference?: string } = {}, via?: Via): Promise<OpeningOutcome> {
+    return this.call("/v1/accounts", key, via, opening);
+  }
+
+  setAccountState(key: string, account: bigint, state: AccountState, via?: Via): Promise<StateOutcome> {
+    return this.call(`/v1/accounts/${encodeURIComponent(String(account))}/state`, key, via, { state });
+  }
+
+  /** Up to 1,000 payments or holds. They execute in order, and each has its own outcome, unless they are `atomic`. */
+  async batch<Sent extends Payment | Hold>(key: string, payments: Sent[], via?: Via & { atomic?: boolean }): Promise<BatchOutcome<Sent>[]> {
+    const { reply, trouble } = await this.pay("/v1/batches", key, via, { transfers: payments, atomic: via?.atomic });
     return reply?.body.transfers ?? payments.map(() => ({ status: "unknown", detail: trouble }));
   }
 
+  /**
+   * Gives up a payment whose outcome is unknown. After `discarded`, nothing will ever move under the key.
+   * After `already_decided`, repeat the original call to learn its verdict.
+   */
+  async cancel(key: string, via?: Via): Promise<Extract<Outcome, { detail: string }> | { status: "already_decided" }> {
+    const { reply, refusal, trouble } = await this.pay("/v1/cancellations", key, via, {});
+    if (refusal?.problem.type === "urn:keelhold:problem:already-decided") return { status: "already_decided" };
+    return reply?.body ?? { status: "unknown", detail: trouble };
+  }
+
   /** Give the id as it was told. */
-  async lookUp(id: Id, via: Via): Promise<Outcome> {
+  async lookUp(id: Id, via?: Via): Promise<Outcome> {
     return this.read(`/v1/transfers/${encodeURIComponent(String(id))}`, gatewayHeader(via));
   }
 
-  /** A fresh proof of the transfer's verdict, for verifyReceipt(). */
-  async receipt(id: Id, via: Via): Promise<string> {
+  /** A fresh proof of the transfer's verdict, for verifyReceipt(). It shows your book and id. */
+  async receipt(id: Id, via?: Via): Promise<string> {
     return this.read(`/v1/transfers/${encodeURIComponent(String(id))}/receipt`, gatewayHeader(via));
+  }
+
+  /** The event at that position, if it names your member. */
+  entry(position: bigint): Promise<Event> {
+    return this.read(entryPath(position));
+  }
+
+  /** A fresh proof of that event, for either party. It shows nobody's ids, so it is safe to hand on. */
+  entryReceipt(position: bigint): Promise<string> {
+    return this.read(`${entryPath(position)}/receipt`);
+  }
+
+  /** One page of your member's feed, oldest first. With `wait`, it waits up to that many seconds for an event. */
+  events({ after = "0", limit = 100, wait = 0 }: { after?: string | bigint; limit?: number; wait?: number } = {}): Promise<EventPage> {
+    return this.read(`/v1/events?after=${encodeURIComponent(String(after))}&limit=${limit}&wait=${wait}`, {}, 1000 * wait);
+  }
+
+  /**
+   * Every page of the feed after that cursor, without end. Store a page's `next_after` in the transaction that posts its
+   * events, and start from it again after a crash or an error.
+   */
+  async *follow(after: string | bigint = "0"): AsyncGenerator<EventPage, never> {
+    for (;;) {
+      const page: EventPage = await this.events({ after, limit: 1000, wait: FOLLOW_WAIT_SECONDS });
+      if (page.events.length > 0) yield page;
+      after = page.next_after;
+    }
   }
 
   balance(account: bigint): Promise<Balance> {
@@ -125,13 +159,31 @@ export class Gateway {
     }
   }
 
-  private async read(path: string, fields: Record<string, string> = {}): Promise<any> {
-    const { reply, refusal, trouble } = await this.insist(path, "GET", fields);
-    if (reply) return reply.body;
-    throw refusal ?? new Error(`No answer from ${this.url}: ${trouble}`);
+  member(): Promise<Member> {
+    return this.read("/v1/member");
   }
 
-  private async pay(path: string, key: string, via: Via, body: unknown) {
+  window(number: bigint): Promise<SettlementWindow> {
+    return this.read(`/v1/windows/${encodeURIComponent(String(number))}`);
+  }
+
+  /** Returns once one of the gateways can pay. */
+  health(): Promise<Health> {
+    return this.read("/v1/health");
+  }
+
+  private async call(path: string, key: string, via: Via | undefined, body: unknown): Promise<any> {
+    const { reply, trouble } = await this.pay(path, key, via, body);
+    return reply?.body ?? { status: "unknown", detail: trouble };
+  }
+
+  private async read(path: string, fields: Record<string, string> = {}, waitMs = 0): Promise<any> {
+    const { reply, refusal, trouble } = await this.insist(path, "GET", fields, undefined, waitMs);
+    if (reply) return reply.body;
+    throw refusal ?? new Error(`No answer from ${this.urls.join(" or ")}: ${trouble}`);
+  }
+
+  private async pay(path: string, key: string, via: Via | undefined, body: unknown) {
     // Headers would send anything else as its text, so that every payment without a key shared "undefined".
     if (typeof key !== "string" || !/^[!-~]{1,255}$/.test(key)) {
       throw new TypeError("The idempotency key must be a string of 1 to 255 ASCII characters without spaces.");
@@ -139,47 +191,59 @@ export class Gateway {
     const fields = { ...gatewayHeader(via), "Idempotency-Key": key, "Content-Type": "application/json" };
     const text = JSON.stringify(body, (_, value) => (typeof value === "bigint" ? String(value) : value));
     const result = await this.insist(path, "POST", fields, text);
-    // A refusal speaks for its own attempt alone, and a proxy may have made others. Only a 422 covers those too:
-    // it comes from the gateway that is named, and is about the contents, which every attempt shares.
-    if (result.refusal?.problem.status === 422 && result.attempts === 1) throw result.refusal;
+    // A refusal speaks for its own attempt alone, and a proxy may have made others. Only one that is about the contents
+    // covers those too, since every attempt shares them: a 422, or the 404 for a return's original.
+    const status = result.refusal?.problem.status;
+    if (result.attempts === 1 && (status === 422 || (status === 404 && path.endsWith("/returns")))) throw result.refusal;
     return result;
   }
 
   /** Repeats a request until it is answered for now or refused, or patience ends. `reply` is the last 2xx. */
-  private async insist(path: string, method: string, fields: Record<string, string>, body?: string) {
-    const { token, patienceMs = 60_000 } = this.options;
-    const url = new URL(this.url + path);
+  private async insist(path: string, method: string, fields: Record<string, string>, body?: string, waitMs = 0) {
+    const { token, patienceMs = 60_000, attemptMs = this.urls.length > 1 ? ATTEMPT_MS : Infinity } = this.options;
     const headers = new Headers(token === undefined ? fields : { ...fields, Authorization: `Bearer ${token}` });
-    const deadline = performance.now() + patienceMs;
+    const deadline = performance.now() + patienceMs + waitMs;
     const result: { attempts: number; trouble: string; reply?: Reply; refusal?: ProblemError } = {
       attempts: 0,
       trouble: "",
     };
-    for (let pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
+    for (let pauseMs = FIRST_PAUSE_MS, turn = this.current; ; this.current = turn = (turn + 1) % this.urls.length) {
       ++result.attempts;
+      const timeoutMs = Math.min(deadline - performance.now(), attemptMs + waitMs);
       try {
-        result.reply = await exchange(url, { method, headers, body }, deadline - performance.now());
-        if (result.reply.status === 200 || isHeld(result.reply.body)) return result;
+        result.reply = await exchange(new URL(this.urls[turn] + path), { method, headers, body }, timeoutMs);
+        if (result.reply.status === 200) return result;
       } catch (error) {
         result.trouble = String((error as Error).cause ?? error);
         if (error instanceof ProblemError && error.problem.status < 500) return { ...result, refusal: error };
       }
       if (performance.now() + pauseMs >= deadline) return result;
+      if (result.attempts % this.urls.length !== 0) continue;
       await new Promise((resume) => setTimeout(resume, pauseMs * (0.5 + Math.random() / 2)));
+      pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
     }
   }
 }
 
-function gatewayHeader(via: Via) {
-  if (!Number.isInteger(via?.gateway) || via.gateway < 0) {
-    throw new TypeError("Name the gateway that the request is for, as in { gateway: 6000 }.");
-  }
-  return { "Keelhold-Gateway": String(via.gateway) };
+function entryPath(position: bigint): string {
+  return `/v1/entries/${encodeURIComponent(String(position))}`;
 }
 
-/** Only a person can change such an answer, so repeating the request is of no use. */
-function isHeld(body: any): boolean {
-  return (body.transfers ?? [body]).every((outcome: Outcome) => outcome.status !== "unknown");
+function baseOf(url: string | URL): string {
+  const base = new URL(url);
+  if (!/^https?:$/.test(base.protocol) || base.search || base.hash || base.username || base.password) {
+    throw new TypeError("The gateway's URL must begin with http:// or https://, and have no query, fragment or user.");
+  }
+  return base.origin + base.pathname.replace(/\/+$/, "");
+}
+
+/** `{ gateway: undefined }` is refused: an order that has lost its number must not be paid again in the default book. */
+function gatewayHeader(via: Via = {}): Record<string, string> {
+  if (typeof via === "object" && Object.keys(via).every((name) => name === "atomic") && !("gateway" in via)) return {};
+  if (via.gateway === undefined || !Number.isInteger(via.gateway) || via.gateway < 0) {
+    throw new TypeError("Name the book by a gateway's number, as in { gateway: 6000 }, or leave it out.");
+  }
+  return { "Keelhold-Gateway": String(via.gateway) };
 }
 
 /** Throws a ProblemError only for the gateway's own word. What a proxy says tells nothing about a payment. */
@@ -194,13 +258,16 @@ async function exchange(url: URL, request: RequestInit, timeoutMs: number): Prom
     const problem = JSON.parse(text);
     if (String(problem.type).startsWith("urn:keelhold:")) throw new ProblemError(problem);
   }
-  if (response.ok && type === "application/json") return { status: response.status, body: JSON.parse(text, revive) };
+  if (response.ok && type === "application/json") {
+    const body = JSON.parse(text, revive);
+    if (request.method === "GET" || STATUSES.has((body.transfers?.[0] ?? body).status)) return { status: response.status, body };
+  }
   if (response.ok && text.startsWith("keelhold-receipt")) return { status: response.status, body: text };
   throw new Error(`HTTP ${response.status}, and not from a gateway`);
 }
 
 function revive(name: string, value: any) {
-  if (name === "id" && value.includes("-")) return value;
+  if (value === null || (name === "id" && value.includes("-"))) return value;
   if (BIG_FIELDS.has(name)) return BigInt(value);
-  return name === "time" ? new Date(value) : value;
+  return name === "time" || name === "expires_at" ? new Date(value) : value;
 }

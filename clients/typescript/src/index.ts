@@ -1,4 +1,6 @@
 export * from "./gateway.js";
+export { newKey } from "./key.js";
 export { ReceiptError, verifyReceipt } from "./receipt.js";
 export type { Flaw, Proof } from "./receipt.js";
-export type { Entry } from "./wire.js";
+export * from "./types.js";
+export type { Entry } from "./entry.js";

@@ -6,6 +6,7 @@ declare module "node:crypto" {
     digest(): Uint8Array;
   }
   export function createHash(algorithm: "sha256"): Hash;
+  export function randomUUID(): string;
   export function verify(
     algorithm: null,
     data: Uint8Array,

@@ -3,8 +3,10 @@
 
 import { verify } from "node:crypto";
 
+import { readOldEntry, readView } from "./entry.js";
+import type { Entry } from "./entry.js";
 import { decode, fromHex, Malformed, readGenesis, readReceipt, readWardens, sha256, toDate, toHex } from "./wire.js";
-import type { Endorsement, Entry, Genesis, Receipt, Wardens } from "./wire.js";
+import type { Endorsement, Genesis, Receipt, Wardens } from "./wire.js";
 
 const ADVICE = {
   malformed: "This is not a receipt, or not a whole one.",
@@ -36,7 +38,6 @@ export interface Proof {
   expires: Date;
 }
 
-const PREFIX = "keelhold-receipt-1:";
 const CLOCK_SKEW_US = 2_000_000n;
 const INCARNATIONS_PER_TERM = 1_000_000_000n;
 const MOST_WARDEN_LIST_BYTES = 768;
@@ -98,8 +99,8 @@ function parse(text: string): Receipt {
   try {
     // Mail may wrap and indent it, and an editor may add a byte order mark.
     const joined = text.replace(/^\uFEFF|[ \t\r\n]/g, "");
-    const hex = joined.slice(PREFIX.length);
-    if (joined.startsWith(PREFIX) && /^[0-9a-f]*$/i.test(hex)) return decode(fromHex(hex), readReceipt);
+    const [, format, hex] = /^keelhold-receipt-([12]):([0-9a-fA-F]*)$/.exec(joined) ?? [];
+    if (hex) return decode(fromHex(hex), (r) => readReceipt(r, format === "1" ? readOldEntry : readView));
   } catch (error) {
     if (!(error instanceof Malformed)) throw error;
   }
@@ -108,7 +109,7 @@ function parse(text: string): Receipt {
 
 /** RFC 9162, section 2.1.3.2. */
 function isInJournal({ position, leaf, path, header }: Receipt): boolean {
-  if (position >= header.journalSize) return false;
+  if (position >= header.journalSize || !leaf.digest) return false;
   let [index, last, node] = [position, header.journalSize - 1n, leaf.digest];
   for (const sibling of path) {
     if (last === 0n) return false;
@@ -135,7 +136,7 @@ function isAttested(genesis: Genesis, known: Wardens[], { header, endorsements }
     appointments.every(({ seat, term, key }) => seat !== one.seat || term < one.term || (term === one.term && toHex(key) === toHex(one.key))),
   );
   return endorsements.every(({ lease }) => {
-    const own = lease.incarnation / INCARNATIONS_PER_TERM;
+    const own = lease.wardens.appointments.find(({ seat }) => seat === lease.seat)?.term ?? 0;
     const rivals = appointments.filter(({ seat, term }) => seat === lease.seat && term >= own);
     const keys = new Set(rivals.map(({ key }) => toHex(key)));
     // Nor does one key for two seats.
@@ -150,7 +151,7 @@ function isGenuine(genesis: Genesis, { lease, wardenSignature, signature }: Endo
   if (charter === undefined || !isAuthentic(genesis, lease.wardens)) return false;
   const warden = lease.wardens.appointments.find(({ seat }) => seat === lease.seat) ?? { term: 0, key: charter.warden };
   return (
-    lease.incarnation / INCARNATIONS_PER_TERM === BigInt(warden.term) &&
+    lease.incarnation / INCARNATIONS_PER_TERM <= BigInt(warden.term) &&
     isSigned(genesis, warden.key, lease.digest, wardenSignature) &&
     isSigned(genesis, lease.key, subject, signature)
   );

@@ -3,6 +3,8 @@
 
 import { createHash } from "node:crypto";
 
+import type { Leaf } from "./entry.js";
+
 export class Malformed extends Error {}
 
 export function sha256(...parts: (Uint8Array | string)[]): Uint8Array {
@@ -18,7 +20,7 @@ export function fromHex(text: string): Uint8Array {
   return Uint8Array.from(text.match(/../g) ?? [], (pair) => parseInt(pair, 16));
 }
 
-class Reader {
+export class Reader {
   offset = 0;
 
   constructor(private readonly input: Uint8Array) {}
@@ -40,7 +42,11 @@ class Reader {
   digest = () => this.bytes(32);
   key = () => this.bytes(32);
   signature = () => this.bytes(64);
-  address = () => this.bytes(6);
+  /** Skips an IPv4 or IPv6 address, and returns the port. */
+  address = () => {
+    if (this.u32() === 0xffffffff) this.bytes(16);
+    return this.u16();
+  };
 
   oneOf<T>(values: readonly T[]): T {
     const value = values[this.u8()];
@@ -160,52 +166,11 @@ function readHeader(r: Reader) {
   }));
 }
 
-const KINDS = ["transfer", "void_ids", "funding", "opening", "admission", "revocation", "set_time"] as const;
-const OUTCOMES = [
-  "ok", "invalid", "forbidden", "insufficient_funds", "decided_earlier", "too_early", "not_admitted", "fenced",
-] as const;
-
-/** Money moved from `debit` to `credit` only if `kind` is "transfer" and `outcome` is "ok". */
-export interface Entry {
-  kind: typeof KINDS[number];
-  outcome: typeof OUTCOMES[number];
-  gateway: number;
-  id: bigint;
-  debit: bigint;
-  credit: bigint;
-  amount: bigint;
-  /** As the gateway writes it: text if it can be, else 32 hexadecimal digits. */
-  reference: string;
-  time: Date;
-}
-
 export function toDate(microseconds: bigint): Date {
   return new Date(Number(microseconds / 1000n));
 }
 
-function formatReference(bytes: Uint8Array): string {
-  const text = String.fromCharCode(...bytes).replace(/\0+$/, "");
-  return /^[ -~]*$/.test(text) ? text : toHex(bytes);
-}
-
-function readLeaf(r: Reader) {
-  return r.hashed("keelhold/entry", () => {
-    const entry: Entry = {
-      kind: r.oneOf(KINDS),
-      outcome: r.oneOf(OUTCOMES),
-      gateway: r.u32(),
-      id: r.u64(),
-      debit: r.u64(),
-      credit: r.u64(),
-      amount: r.u64(),
-      reference: formatReference(r.bytes(16)),
-      time: toDate(r.microseconds()),
-    };
-    return { entry, previousOfDebit: r.u64(), previousOfCredit: r.u64(), origin: r.u64() };
-  });
-}
-
-export function readReceipt(r: Reader) {
+export function readReceipt(r: Reader, readLeaf: (r: Reader) => Leaf) {
   return {
     cluster: r.digest(),
     position: r.u64(),

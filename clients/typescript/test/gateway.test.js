@@ -2,10 +2,11 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer } from "node:http";
 import test from "node:test";
 
-import { Gateway, ProblemError } from "keelhold";
+import { Gateway, newKey } from "keelhold";
+
+import { against } from "./server.js";
 
 const payment = { debit: 0n, credit: 1n, amount: 2n ** 62n + 1n };
 
@@ -15,25 +16,6 @@ const problem = (status) => answer(status, "application/problem+json", { type: "
 const settled = answer(200, "application/json", { id: "7", status: "settled", amount: String(payment.amount) });
 const unknown = answer(202, "application/json", { id: "7", status: "unknown" });
 const hangUp = (response) => response.destroy();
-const silence = () => {};
-
-/** Runs `call` against a server that answers as `script` says, and repeats the last answer. */
-async function against(script, call, patienceMs = 60_000) {
-  const seen = [];
-  const server = createServer(async (request, response) => {
-    let body = "";
-    for await (const piece of request) body += piece;
-    seen.push(`${request.headers["keelhold-gateway"]} ${request.headers["idempotency-key"]} ${body}`);
-    script[Math.min(seen.length, script.length) - 1](response);
-  });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  try {
-    return [await call(new Gateway(`http://127.0.0.1:${server.address().port}`, { patienceMs })), seen];
-  } finally {
-    server.close();
-    server.closeAllConnections();
-  }
-}
 
 const via = { gateway: 6 };
 const pay = (gateway) => gateway.transfer("rent", payment, via);
@@ -42,14 +24,6 @@ test("it retries the very same request until the outcome is final, and loses no 
   const [outcome, seen] = await against([hangUp, problem(503), answer(408, "text/html", ""), unknown, settled], pay);
   assert.deepEqual(outcome, { id: 7n, status: "settled", amount: payment.amount });
   assert.deepEqual(seen, Array(5).fill('6 rent {"debit":"0","credit":"1","amount":"4611686018427387905"}'));
-});
-
-test("when its patience ends the outcome is unknown, and nothing is thrown", async () => {
-  for (const fault of [hangUp, silence, unknown, problem(503), answer(200, "text/html", "Please log in")]) {
-    assert.equal((await against([fault], pay, 200))[0].status, "unknown");
-  }
-  const [outcomes] = await against([hangUp], (gateway) => gateway.batch("payroll", [payment, payment], via), 200);
-  assert.deepEqual(outcomes.map((outcome) => outcome.status), ["unknown", "unknown"]);
 });
 
 test("patience beyond the longest timer aborts no attempt", async () => {
@@ -67,29 +41,6 @@ test("patience beyond the longest timer aborts no attempt", async () => {
   assert.throws(() => new Gateway(undefined, { patienceMs: NaN }), TypeError);
 });
 
-test("a refusal is thrown only if no attempt before it can have paid", async () => {
-  await assert.rejects(against([problem(422)], pay), ProblemError);
-  assert.equal((await against([hangUp, problem(422)], pay))[0].status, "unknown");
-});
-
-test("a refusal that may be about a proxy's second attempt leaves the outcome unknown", async () => {
-  for (const status of [400, 401, 403, 404, 405, 413, 415, 421]) {
-    const refusal = answer(status, "application/problem+json", { type: "urn:keelhold:problem:x", status, detail: "Because." });
-    const [outcome, seen] = await against([refusal], pay);
-    assert.deepEqual([outcome.status, outcome.detail.endsWith("Because.")], ["unknown", true]);
-    assert.ok(seen.length <= (status === 421 ? 2 : 1), "only fetch() itself repeats one, after a 421");
-    const [outcomes] = await against([refusal], (gateway) => gateway.batch("payroll", [payment], via));
-    assert.deepEqual(outcomes.map((one) => one.status), ["unknown"]);
-  }
-});
-
-test("a charset that a proxy adds changes nothing", async () => {
-  const dressed = answer(200, "Application/JSON; charset=utf-8", { id: "7", status: "settled" });
-  assert.deepEqual((await against([dressed], pay, 2000))[0], { id: 7n, status: "settled" });
-  const refusal = answer(422, "application/problem+json;charset=UTF-8", { type: "urn:keelhold:problem:x", status: 422 });
-  await assert.rejects(against([refusal], pay, 2000), ProblemError);
-});
-
 test("the URL may have a path and end in a slash, and one that would be misread is refused", async () => {
   const realFetch = globalThis.fetch;
   const asked = [];
@@ -104,13 +55,13 @@ test("the URL may have a path and end in a slash, and one that would be misread 
   assert.throws(() => new Gateway(undefined, { token: "" }), TypeError);
 });
 
-test("without a key or a gateway's number, nothing is sent", async () => {
+test("without a key, or with a book that is no number, nothing is sent", async () => {
   const [, seen] = await against([settled], async (gateway) => {
     for (const key of [undefined, null, "", " ", 17, {}, "two words"]) {
       await assert.rejects(gateway.transfer(key, payment, via), TypeError);
       await assert.rejects(gateway.batch(key, [payment], via), TypeError);
     }
-    for (const named of [undefined, {}, { gateway: NaN }, { gateway: -1 }]) {
+    for (const named of [6, null, { book: 6 }, { gateway: undefined }, { gateway: NaN }, { gateway: -1 }]) {
       await assert.rejects(gateway.transfer("rent", payment, named), TypeError);
       await assert.rejects(gateway.lookUp(7n, named), TypeError);
     }
@@ -118,7 +69,58 @@ test("without a key or a gateway's number, nothing is sent", async () => {
   assert.deepEqual(seen, []);
 });
 
-test("a payment that is held back is reported at once", async () => {
-  const [outcome, seen] = await against([answer(202, "application/json", { id: "7-8812", status: "held" })], pay);
-  assert.deepEqual([outcome.status, outcome.id, seen.length], ["held", "7-8812", 1]);
+test("with no book named, none is sent, and a batch may be atomic", async () => {
+  const [, seen] = await against([settled], (gateway) => gateway.batch("fees", [{ amount: 1n }], { atomic: true }));
+  assert.deepEqual(seen, ['undefined fees {"transfers":[{"amount":"1"}],"atomic":true}']);
+});
+
+test("an id without a verdict stays one word", async () => {
+  const [outcome] = await against([answer(202, "application/json", { id: "7-8812", status: "unknown" })], pay, 1000);
+  assert.equal(outcome.id, "7-8812");
+});
+
+test("a new key is a UUIDv7 with the present time", () => {
+  const [before, key, after] = [Date.now(), newKey(), Date.now()];
+  assert.match(key, /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/);
+  const date = parseInt(key.replace("-", "").slice(0, 12), 16);
+  assert.ok(before <= date && date <= after);
+  assert.equal(new Set(Array.from({ length: 10_000 }, newKey)).size, 10_000);
+});
+
+/** Runs `call` with `serve` in the place of the network. Returns the URLs that were asked for. */
+async function withFetch(serve, call) {
+  const [realFetch, asked] = [globalThis.fetch, []];
+  globalThis.fetch = async (url, { signal }) => {
+    asked.push(String(url));
+    return new Response(JSON.stringify(await serve(url, signal)), { headers: { "Content-Type": "application/json" } });
+  };
+  await call().finally(() => (globalThis.fetch = realFetch));
+  return asked;
+}
+
+test("it goes past a dead and a silent gateway, and stays with the one that answers", async () => {
+  const serve = async ({ host }, signal) => {
+    if (host === "silent") await once(signal, "abort");
+    if (host !== "good") throw new Error("no answer");
+    return { status: "settled" };
+  };
+  const gateway = new Gateway(["http://dead", "http://silent", "http://good"], { attemptMs: 50 });
+  const asked = await withFetch(serve, async () => {
+    for (const _ of [1, 2]) assert.equal((await pay(gateway)).status, "settled");
+  });
+  assert.deepEqual(asked.map((url) => new URL(url).host), ["dead", "silent", "good", "good"]);
+});
+
+test("a follower goes on from each cursor, and yields no empty page", async () => {
+  const pages = [
+    { events: [{ sequence: "1", net_debit_cap: null }], next_after: "1-aa" },
+    { events: [], next_after: "1-aa" },
+    { events: [{ sequence: "2", net: "-5", paid: { count: "1", sum: "5" } }], next_after: "2-bb" },
+  ];
+  const events = [];
+  const asked = await withFetch(() => pages.shift(), async () => {
+    for await (const page of new Gateway("http://bank").follow()) if (events.push(...page.events) === 2) break;
+  });
+  assert.deepEqual(events, [{ sequence: 1n, net_debit_cap: null }, { sequence: 2n, net: -5n, paid: { count: 1n, sum: 5n } }]);
+  assert.deepEqual(asked.map((url) => new URL(url).searchParams.get("after")), ["0", "1-aa", "1-aa"]);
 });

@@ -228,17 +228,14 @@ Expected<> take_away_defence(Raid& raid, const std::string& defence, Output& out
   return {};
 }
 
-Expected<std::vector<attack::StolenGateway>> steal_gateways(const Options& options, const Cluster& cluster,
-                                                            Time now) {
+Expected<std::vector<attack::StolenGateway>> steal_gateways(const Options& options, const Cluster& cluster) {
   const auto seeds = load_key_seeds(ClusterDirectory(options.directory).gateway_keys());
   KEELHOLD_TRY(seeds);
-  // Above every id that the gateway's owner, or an earlier attack, has used.
-  const auto first_id = static_cast<TransferId>(now.time_since_epoch().count());
   std::vector<attack::StolenGateway> stolen;
   for (GatewayId gateway = options.from_gateway.value_or(0); gateway < seeds->size(); ++gateway) {
     const InstitutionId institution = gateway % cluster.genesis().opening.institutions;
     if (options.institution.value_or(institution) != institution) continue;
-    stolen.push_back({gateway, SigningKey((*seeds)[gateway]), first_id});
+    stolen.push_back({gateway, SigningKey((*seeds)[gateway])});
   }
   if (stolen.empty()) return failure("the cluster has no such gateway");
   return stolen;
@@ -255,7 +252,7 @@ Expected<> attack_as_gateways(const Options& options, Output& output) {
   KEELHOLD_TRY(cluster);
 
   Vigil vigil;
-  auto stolen = steal_gateways(options, *cluster, vigil.loop().now());
+  auto stolen = steal_gateways(options, *cluster);
   KEELHOLD_TRY(stolen);
   output.json = {{"kind", mischief->name}, {"gateways", stolen->size()}};
   output.say("{} gateways are hostile until this command is ended: {}.", stolen->size(), mischief->name);

@@ -61,6 +61,14 @@ void report_kinds(const bench::Summary& summary, Output& output) {
   }
 }
 
+void report_events(const bench::Percentiles& events, Output& output) {
+  output.json.update({{"followed", events.rows},
+                      {"event_p50_ms", ms(events.p50_us)},
+                      {"event_p99_ms", ms(events.p99_us)},
+                      {"event_max_ms", ms(events.max_us)}});
+  output.say("{}", table_row("answer to event", events));
+}
+
 void report_members(const bench::Summary& summary, Output& output) {
   constexpr std::size_t slowest_shown = 3;
   Json& members = output.json["members"] = Json::array();
@@ -155,6 +163,7 @@ Expected<> run(const BenchOptions& options, Output& output) {
   KEELHOLD_TRY(summary);
   report(*summary, output);
   report_kinds(*summary, output);
+  if (options.run.followers > 0) report_events(summary->events, output);
   report_members(*summary, output);
   report_stages(*summary, output);
   return {};
@@ -173,6 +182,8 @@ Action bench_command(CLI::App& command) {
   add_load("--seconds", options->load.seconds, "How long to offer them", 0.001, 1e8);
   add_load("--batch", options->load.batch, "Transfers that a gateway sends at once (default 1)", 1,
            1'000'000);
+  add_load("--payout-rate", options->load.payout_rate,
+           "Further transfers a second, from one member in calls of 1,000", 1.0, 1e8);
   bench::Surge& surge = options->load.surge;
   auto* surge_rate =
       add_load("--surge-rate", surge.rate, "Another rate, for a stretch of the run", 0.001, 1e8);
@@ -187,15 +198,13 @@ Action bench_command(CLI::App& command) {
           "The built-in workload's shape (default: mixed)")
       ->check(CLI::IsMember(kinds))
       ->excludes(trace);
-  add_load("--gateways", options->gateways, "Use only this many, and leave the rest to `transfer`", 1,
-           1'000'000);
+  add_load("--gateways", options->gateways, "Use only this many", 1, 1'000'000);
   command.add_option("--record", options->run.record, "Write every request and its answer to this file");
   command.add_option("--timeline", options->run.timeline,
                      "Write rate and waits for every 100 ms to this file");
   command
       .add_option("--threads", options->run.threads,
-                  "The least number of threads that send (default: by the rate and the cores). Each member "
-                  "has its own")
+                  "How many threads the load may keep busy (default: by the rate and the cores)")
       ->check(CLI::Range(1, 256));
   auto* start = command.add_option_function<u32>(
       "--start-at", [=](u32 second) { options->run.start = Time(std::chrono::seconds(second)); },
@@ -205,6 +214,17 @@ Action bench_command(CLI::App& command) {
           ->needs(start);
   parts->needs(
       command.add_option("--part", options->run.part.index, "Which of them this is, from 0")->needs(parts));
+  // Times the feed. Off, because it adds load that earlier figures did not have; turn it on to measure the
+  // feed. See journal/following-a-feed.md.
+  add_number(command, "--followers", options->run.followers,
+             "This many gateways also follow their members' feeds")
+      ->excludes(parts);
+  // Shows what holds cost. Off, because each adds a capture that earlier figures did not have; turn it on
+  // beside a run without it. A record has no row for either. See journal/the-clearing-houses-commands.md.
+  add_number(command, "--holds", options->run.hold_percent,
+             "This percentage of the transfers go as a hold, which is timed, and then a capture")
+      ->check(CLI::Range(0, 100))
+      ->excludes("--record");
   // Shows what the gateways' restraint is worth, and gains nothing. It is off because resending adds load in
   // a stall: 1.23 sends a request and a p99 of 573 ms in the drill, against 1.07 and 118 ms for Keelhold with
   // all its defences. Turn it on only for that drill. See docs/internals/drills.md, and

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include "cli/command.hpp"
+#include "cli/lab/demo_day.hpp"
 #include "cluster/deploy.hpp"
 #include "cluster/local.hpp"
 #include "console/web_console.hpp"
@@ -213,7 +214,14 @@ Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, H
       bench->value("p99_ms", 0.0));
   if (bench->value("unknown", 0) != 0) return failure("some requests went unanswered");
 
-  const auto audit = run_command({"audit"}, directory, interruptions);
+  const RunCommand run = [&](std::vector<std::string> words) {
+    return run_command(std::move(words), directory, interruptions);
+  };
+  const auto gateways = LocalGateways::open(directory.root());
+  KEELHOLD_TRY(gateways);
+  KEELHOLD_TRY(show_clearing_day(*gateways, run, output));
+
+  const auto audit = run({"audit"});
   KEELHOLD_TRY(audit);
   output.json["audit"] = *audit;
   output.say("The audit replayed the whole journal: every hash is right, and no money was made or lost.");

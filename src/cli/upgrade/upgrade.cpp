@@ -1,7 +1,5 @@
 #include <fmt/ranges.h>
 
-#include <charconv>
-
 #include "cli/options.hpp"
 #include "cluster/deploy.hpp"
 #include "cluster/signs_of_life.hpp"
@@ -123,11 +121,9 @@ class UpgradeCommand {
     }
     OldDisks disks{.ignored = {options_.ignored.begin(), options_.ignored.end()}};
     for (const std::string& text : options_.survivors) {
-      Seat seat = 0;
-      const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), seat);
-      if (error != std::errc() || *end != '=')
-        return failure("--survivor: {} should look like 2=/mnt/seat2", text);
-      disks.named.emplace(seat, end + 1);
+      const auto survivor = parse_seat_directory("--survivor", text);
+      KEELHOLD_TRY(survivor);
+      disks.named.emplace(survivor->seat, survivor->path);
     }
     auto proposal = UpgradeProposal::examine(cluster_, directory_, homes_, disks, time);
     KEELHOLD_TRY(proposal);

@@ -13,6 +13,7 @@ constexpr Duration probe_interval = 30s;
 constexpr Duration refused_probe_interval = 1s;
 // Jobs run in parallel, and a page that is not in the system's cache takes about 0.1 ms.
 constexpr std::size_t look_ups_per_job = 32;
+constexpr Duration extra_reach_lifetime = 10min;
 
 std::size_t call_bytes(const std::vector<CallOperation>& operations) {
   return encoded_size(Call{}) + encoded_size(operations);
@@ -24,17 +25,22 @@ bool is_cancellation(const std::vector<CallOperation>& operations) {
 
 }  // namespace
 
-BookPayer::CachedBook::CachedBook(Runtime& runtime, LedgerLink& link, Files& files,
+BookPayer::CachedBook::CachedBook(Runtime& runtime, LedgerLink& link, Files* files,
                                   const PayerOptions& options, const BookReading& book, Time time)
-    : cache(runtime, book.format1.last_id, book.last_id, time),
-      reader(runtime, link, cache, options.book),
-      keeper(runtime, files, link, cache, options.ledger, options.book, options.files) {}
+    : cache(runtime, options.has_only_new_keys ? book.last_id : book.format1.last_id, book.last_id, time),
+      reader(runtime, link, cache, options.book) {
+  if (files == nullptr) return;
+  keeper = std::make_unique<KeyFileKeeper>(runtime, *files, link, cache, options.ledger, options.book,
+                                           options.files);
+}
 
 BookPayer::BookPayer(Runtime& runtime, LedgerLink& link, Files* files, const PayerOptions& options)
-    : runtime_(runtime), link_(link), files_(files), options_(options), fetcher_(link, options.book) {}
+    : runtime_(runtime), link_(link), files_(files), options_(options), fetcher_(link, options.book) {
+  // Its keeper would take other processes' older files for expired, and old keys are not new.
+  KEELHOLD_ASSERT(!options.has_only_new_keys || (files == nullptr && !options.keeps_whole_book));
+}
 
 void BookPayer::pay(PayRequest request, Time deadline, OnAnswer done) {
-  KEELHOLD_ASSERT(!request.key || files_ != nullptr);
   KEELHOLD_ASSERT(!request.is_old_key || options_.keeps_whole_book);
   Call call{.atomic = request.atomic, .operations = std::move(request.operations)};
   if (!is_well_formed(call) || call_bytes(call.operations) > max_calls_bytes) {
@@ -45,39 +51,52 @@ void BookPayer::pay(PayRequest request, Time deadline, OnAnswer done) {
     return done({PayStatus::busy});
   }
 
-  const KeyDigest digest = request.key
-                               ? key_digest(options_.ledger, options_.book, *request.key)
-                               : std::bit_cast<KeyDigest>(std::array{runtime_.random(), runtime_.random()});
+  needs_poll_ = true;
+  const KeyDigest digest = key_digest(options_.ledger, options_.book, request.key);
   const auto [place, is_new] = keys_.try_emplace(digest);
   if (is_new)
-    place->second = std::make_shared<PendingKey>(PendingKey{digest, !request.key, request.is_old_key});
+    place->second = std::make_shared<PendingKey>(PendingKey{digest, request.is_old_key, request.told_id});
   const Key key = place->second;
   const u64 number = ++attempts_;
   operations_ += call.operations.size();
   key->attempts.push_back({number, call.atomic, std::move(call.operations), std::move(done),
                            deadlines_.add(deadline, [this, key, number] { expire(key, number); })});
   if (!is_new) return;
-  if (key->is_fresh) return to_send_.push_back(key);
-  if (const auto date = date_of_key(*request.key)) key->not_before = *date - max_key_lead;
+  if (const auto date = date_of_key(request.key)) key->not_before = *date - max_key_lead;
   look_up(key);
 }
 
+void BookPayer::find(const KeyPrefix& prefix, Time deadline, OnRead<RecordedCall> done) {
+  if (refusal_) return done(tl::unexpected(ReadError::unavailable));
+  if (searches_.size() >= options_.max_operations) return done(tl::unexpected(ReadError::busy));
+  auto waiter = Waiter<ReadReply<RecordedCall>>::make(
+      deadlines_, deadline, tl::unexpected(ReadError::unavailable), std::move(done));
+  searches_.push_back({prefix, std::move(waiter), last_sent_ + 1});
+  needs_probe_ = needs_poll_ = true;
+}
+
 Time BookPayer::poll() {
+  needs_poll_ = false;
   const Time now = runtime_.now();
   deadlines_.expire_until(now);
   WakeTime wake(now);
   if (cached_) {
     const KeyCache& cache = cached_->cache;
-    const std::array<u64, 3> progress{cache.begin(), cache.end(), last_answered_};
+    const std::array<u64, 4> progress{cache.begin(), cache.end(), last_answered_, last_read_};
     if (std::exchange(blocked_at_, progress) != progress) {
+      has_cold_searches_ = false;
       for (const Key& key : std::exchange(blocked_, {})) look_up(key);
+      std::erase_if(searches_, [this](PrefixSearch& search) { return try_search(search); });
+    }
+    while (!cold_.empty() && cache.reaches(since_of(*cold_.begin()->second))) {
+      const Key key = std::move(cold_.extract(cold_.begin()).mapped());
+      key->cold_since.reset();
+      look_up(key);
     }
     search_files();
-    wake.offer(cached_->keeper.poll(cache_horizon()));
+    wake.offer(keep_cache());
     wake.offer(cached_->reader.read_on(book_->last_id));
-    if (!is_warm() && !cached_->keeper.is_loading()) cached_->reader.read_back();
   }
-  scan_for_fresh_keys();
   fetcher_.poll();
   send_commands();
   wake.offer(next_probe_);
@@ -85,8 +104,35 @@ Time BookPayer::poll() {
 }
 
 // A key expires only by both clocks, so that one clock that leaps ahead does no harm.
-Time BookPayer::horizon() const {
-  return std::min(runtime_.now(), ledger_time_) - key_retention;
+Time BookPayer::clock() const {
+  return std::min(runtime_.now(), ledger_time_);
+}
+
+// Once the ledger's time has been set back across a key's date, its entry may have any date, and may lie
+// behind entries that look too old.
+Time BookPayer::since_of(const PendingKey& key) const {
+  if (key.is_old) return {};
+  return key.not_before > book_->set_back_from ? std::max(horizon(), key.not_before) : horizon();
+}
+
+Time BookPayer::keep_cache() {
+  auto& [cache, reader, keeper] = *cached_;
+  const bool wants_all =
+      options_.keeps_whole_book || (options_.reach >= key_retention && !options_.keys_never_expire);
+  const Time wanted = wants_all ? cache_horizon() : clock() - options_.reach;
+  const bool is_awaited = !cold_.empty() || has_cold_searches_;
+  Time wake = never;
+  if (keeper) {
+    wake = keeper->poll(cache_horizon());
+    if (keeper->is_loading()) return wake;
+  } else if (!is_awaited) {
+    if (runtime_.now() >= needed_until_) needed_reach_ = {};
+    cache.expire(std::min(wanted, clock() - needed_reach_));
+    // No timer: a table that takes no more keys need not be sealed.
+    cache.seal(std::numeric_limits<std::size_t>::max(), options_.reach);
+  }
+  if (!cache.reaches(is_awaited ? cache_horizon() : wanted)) reader.read_back();
+  return wake;
 }
 
 // A key that nobody waits for any more is given up at its next step.
@@ -98,14 +144,56 @@ bool BookPayer::is_wanted(const Key& key) {
 void BookPayer::look_up(const Key& key) {
   if (!is_wanted(key)) return;
   const KeyCache& cache = cached_->cache;
-  const Time since = key->is_old ? Time{} : std::max(horizon(), key->not_before);
-  key->is_cold = !cache.reaches(since);
-  if (key->is_cold || cache.end() < key->needs_id || last_answered_ < key->needs_answer) {
-    return blocked_.push_back(key);
+  const Time since = since_of(*key);
+  const bool is_cold = !cache.reaches(since);
+  if (is_cold && has_id(key->told_id)) return fetch(key, key->told_id);
+  if (key->told_id == 0 && clock() - since >= needed_reach_) {
+    needed_reach_ = clock() - since;
+    needed_until_ = runtime_.now() + extra_reach_lifetime;
   }
-  KeyLookUp in_memory = cache.look_up(key->digest, since);
+  if (is_cold) {
+    key->cold_since = since;
+    cold_.emplace(std::pair(since, key->digest), key);
+    return;
+  }
+  if (cache.end() < key->needs_id || last_answered_ < key->needs_answer) return blocked_.push_back(key);
+  KeyLookUp in_memory = cache.look_up({key->digest, since});
   if (in_memory.files.empty()) return on_looked_up(key, in_memory);
-  disk_look_ups_.push_back({key, std::move(in_memory)});
+  disk_look_ups_.push_back({std::move(in_memory), [this, key](const KeyLookUp* on_disk) {
+                              if (on_disk == nullptr) return look_up(key);
+                              on_looked_up(key, *on_disk);
+                            }});
+}
+
+// False while it waits for the cache to grow.
+bool BookPayer::try_search(PrefixSearch& search) {
+  if (!search.waiter->is_waiting()) return true;
+  if (last_read_ < search.needs_answer) return false;
+  if (!search.needs_id) search.needs_id = book_->last_id;
+  cached_->reader.hurry_to(*search.needs_id);
+  if (cached_->cache.end() < *search.needs_id) return false;
+  if (search.needs_warm_cache && !is_warm()) {
+    has_cold_searches_ = true;
+    return false;
+  }
+  search.needs_warm_cache = true;
+  KeySearch by_prefix{.since = cache_horizon(), .is_by_prefix = true};
+  std::ranges::copy(search.prefix, by_prefix.key.begin());
+  auto fetch_call = [this, by_prefix, search, was_warm = is_warm()](const KeyLookUp* look_up) {
+    if (look_up == nullptr || (!look_up->search.found && !was_warm)) {
+      blocked_at_ = {};
+      needs_poll_ = true;
+      return searches_.push_back(search);
+    }
+    if (!look_up->search.found) return search.waiter->tell(tl::unexpected(ReadError::not_found));
+    fetcher_.fetch(*look_up->search.found, 1,
+                   [by_prefix, waiter = search.waiter](std::optional<RecordedCall> call) {
+                     if (call && by_prefix.matches(call->key)) return waiter->tell(std::move(*call));
+                     waiter->tell(tl::unexpected(ReadError::unavailable));
+                   });
+  };
+  disk_look_ups_.push_back({cached_->cache.look_up(by_prefix), std::move(fetch_call)});
+  return true;
 }
 
 void BookPayer::search_files() {
@@ -121,12 +209,8 @@ void BookPayer::search_files() {
   };
   const auto report = [this](const std::vector<DiskLookUp>& batch) {
     for (const DiskLookUp& one : batch) {
-      if (one.failed) {
-        cached_->keeper.reject(one.failed, one.error);
-        look_up(one.key);
-      } else {
-        on_looked_up(one.key, one.look_up);
-      }
+      if (one.failed) cached_->keeper->reject(one.failed, one.error);
+      one.done(one.failed ? nullptr : &one.look_up);
     }
   };
   std::vector<DiskLookUp> all = std::exchange(disk_look_ups_, {});
@@ -155,49 +239,26 @@ void BookPayer::on_looked_up(const Key& key, const KeyLookUp& look_up) {
   to_send_.push_back(key);
 }
 
-// A fresh key can be in the book only if a copy of its own command has paid it, and so only after `read_to`.
-void BookPayer::scan_for_fresh_keys() {
-  if (is_scanning_ || to_scan_for_.empty()) return;
-  TransferId after = book_->last_id;
-  for (const Key& key : to_scan_for_) after = std::min(after, *key->read_to);
-  is_scanning_ = true;
-  link_.fetch({options_.book, after}, PageQuery::max_entries, [this, after](const EntryPage& page) {
-    is_scanning_ = false;
-    const std::vector<BookRun> runs = runs_in(page);
-    std::map<KeyDigest, TransferId> paid;
-    for (const BookRun& run : runs) {
-      if (run.key) paid.try_emplace(*run.key, run.first);
-    }
-    for (const Key& key : std::exchange(to_scan_for_, {})) {
-      if (!is_wanted(key)) continue;
-      if (const auto found = paid.find(key->digest); found != paid.end()) {
-        fetch(key, found->second);
-        continue;
-      }
-      if (*key->read_to >= after) key->read_to = std::max(*key->read_to, runs.back().last);
-      if (*key->read_to >= key->needs_id) {
-        to_send_.push_back(key);
-      } else {
-        to_scan_for_.push_back(key);
-      }
-    }
-  });
+// Of format 2.
+bool BookPayer::has_id(TransferId id) const {
+  return id > book_->format1.last_id && id <= book_->last_id;
 }
 
 void BookPayer::fetch(const Key& key, TransferId id) {
-  fetcher_.fetch(id, key->attempts.front().operations.size(),
-                 [this, key, id](std::optional<RecordedCall> call) {
-                   if (call && call->key == key->digest) return answer(key, *call, 0);
-                   runtime_.warn("id {} of book {} does not have the key that led to it", id, options_.book);
-                   refuse(key, PayStatus::unknown);
-                 });
+  const std::size_t guess = key->attempts.front().operations.size();
+  fetcher_.fetch(id, has_id(id + guess - 1) ? guess : 1, [this, key, id](std::optional<RecordedCall> call) {
+    if (call && call->key == key->digest) return answer(key, *call, 0);
+    runtime_.warn("id {} of book {} does not have the key that led to it", id, options_.book);
+    refuse(key, PayStatus::unknown);
+  });
 }
 
 void BookPayer::send_commands() {
   while (!to_send_.empty() && link_.has_room()) {
+    const KeyCache& cache = cached_->cache;
     CommandBody body;
     std::vector<SentCall> sent;
-    std::size_t operations = 1;  // the read
+    std::size_t operations = 1;  // for a read of the book
     std::size_t bytes = 0;
     for (; !to_send_.empty(); to_send_.pop_front()) {
       const Key& key = to_send_.front();
@@ -206,9 +267,11 @@ void BookPayer::send_commands() {
       operations += attempt.operations.size();
       bytes += call_bytes(attempt.operations);
       if (operations > limits::operations_per_request || bytes > max_calls_bytes) break;
-      // No id has a fresh key until it has been sent once.
-      if (!key->read_to) key->read_to = book_->last_id;
-      body.calls.push_back({options_.book, key->digest, *key->read_to, attempt.atomic, attempt.operations});
+      // After a long wait in line, the ledger would have forgotten the ids since the look-up.
+      if (key->read_to < cache.end() && cache.rules_out(key->digest, key->read_to))
+        key->read_to = cache.end();
+      needs_probe_ = std::exchange(key->reads_book, false) || needs_probe_;
+      body.calls.push_back({options_.book, key->digest, key->read_to, attempt.atomic, attempt.operations});
       sent.push_back({key, attempt.number});
     }
     if (!sent.empty()) send(std::move(body), std::move(sent));
@@ -216,40 +279,59 @@ void BookPayer::send_commands() {
   if (!is_probing_ && (needs_probe_ || runtime_.now() >= next_probe_)) send({}, {});
 }
 
-// Every command reads the book, which tells how far a call that is behind must read, and why one is refused.
+// Reading the book tells how far a call that is behind must read, and why one is refused. As long as calls
+// execute, their ids tell enough.
 void BookPayer::send(CommandBody body, std::vector<SentCall> sent) {
-  body.reads = {ReadBook{options_.book}};
-  needs_probe_ = false;
+  if (std::exchange(needs_probe_, false) || sent.empty()) body.reads = {ReadBook{options_.book}};
   is_probing_ = is_probing_ || sent.empty();
-  const auto kept = std::make_shared<CommandBody>(std::move(body));
+  struct SentCommand : CommandBody {
+    std::vector<SentCall> sent;
+  };
+  const auto kept = std::make_shared<SentCommand>(SentCommand{std::move(body), std::move(sent)});
+  // It may execute all the same, like a command of a payer that has died. A retry then finds the key paid.
+  const auto gives_up = [this, kept] {
+    const auto is_awaited = [](const SentCall& call) { return !call.key->attempts.empty(); };
+    if (!kept->reads.empty() || std::ranges::any_of(kept->sent, is_awaited)) return false;
+    for (const SentCall& call : kept->sent) finish(call.key);
+    return true;
+  };
   link_.send(
       admissions_, *kept,
-      [this, kept, sent = std::move(sent), number = ++last_sent_](const GatewayResult& result, Time time) {
-        if (sent.empty()) is_probing_ = false;
+      [this, kept, number = ++last_sent_](const GatewayResult& result, const BlockHeader& header) {
+        const std::vector<SentCall>& calls = kept->sent;
+        if (calls.empty()) is_probing_ = false;
         last_answered_ = std::max(last_answered_, number);
-        learn(result, time);
+        if (!kept->reads.empty()) last_read_ = std::max(last_read_, number);
+        learn(result, header);
         next_probe_ = runtime_.now() + jittered(runtime_, refusal_ ? refused_probe_interval : probe_interval);
-        for (std::size_t index = 0; index < sent.size(); ++index) {
-          on_call_result(sent[index], std::move(kept->calls[index]),
-                         index < result.calls.size() ? result.calls[index] : CallResult{result.disposition});
+        for (std::size_t index = 0; index < calls.size(); ++index) {
+          on_call_result(calls[index], std::move(kept->calls[index]),
+                         index < result.calls.size() ? result.calls[index] : CallResult{result.disposition},
+                         !kept->reads.empty());
         }
-      });
+      },
+      gives_up);
 }
 
-void BookPayer::learn(const GatewayResult& result, Time time) {
+void BookPayer::learn(const GatewayResult& result, const BlockHeader& header) {
   if (result.position < position_) return;
+  const Time time = header.time;
   ledger_time_ = result.position > position_ ? time : std::max(ledger_time_, time);
   position_ = result.position;
   const auto* book = result.reads.empty() ? nullptr : std::get_if<BookReading>(&result.reads.front());
   if (book != nullptr) {
     refusal_.reset();
     book_ = *book;
-    if (!cached_ && files_ != nullptr) cached_.emplace(runtime_, link_, *files_, options_, *book, time);
+    if (!cached_) cached_.emplace(runtime_, link_, files_, options_, *book, time);
   } else if (result.disposition == Disposition::executed) {
-    refusal_ = PayStatus::wrong_book;
+    if (!result.reads.empty()) refusal_ = PayStatus::wrong_book;
   } else {
     refusal_ =
         result.disposition == Disposition::not_admitted ? PayStatus::not_admitted : PayStatus::not_ready;
+  }
+  if (header.era > std::exchange(era_, std::max(era_, header.era)) && book_) {
+    book_->set_back_from = never;  // until the book has been read again
+    needs_probe_ = true;
   }
   // What waits may have been posted by a thief, during a revocation. It must not be signed anew.
   const bool is_new_admission = std::exchange(admissions_, result.admissions) != result.admissions;
@@ -259,9 +341,11 @@ void BookPayer::learn(const GatewayResult& result, Time time) {
   for (const Attempt& attempt : dropped) attempt.done({refusal_.value_or(PayStatus::unknown)});
 }
 
-void BookPayer::on_call_result(const SentCall& sent, Call call, const CallResult& result) {
+void BookPayer::on_call_result(const SentCall& sent, Call call, const CallResult& result,
+                               bool has_read_book) {
   const Key& key = sent.key;
-  if (result.disposition == Disposition::executed && cached_) {
+  if (result.count > 0) book_->last_id = std::max(book_->last_id, result.id + result.count - 1);
+  if (result.disposition == Disposition::executed) {
     cached_->cache.append({result.id, result.id + result.count - 1, key->digest, result.time});
   }
   if (!is_wanted(key)) return;
@@ -269,11 +353,15 @@ void BookPayer::on_call_result(const SentCall& sent, Call call, const CallResult
     return answer(key, {key->digest, call.atomic, std::move(call.operations), result}, sent.attempt);
   }
   if (result.disposition == Disposition::known) return fetch(key, result.id);
+  if (!has_read_book) {
+    key->reads_book = true;
+    return look_up(key);
+  }
   if (result.disposition != Disposition::behind) return refuse(key, PayStatus::unknown);
   // That does not say that nothing happened: this may be a copy of a command that paid.
   if (book_->last_id <= call.read_to) return refuse(key, PayStatus::unknown);
   key->needs_id = book_->last_id;
-  if (key->is_fresh) return to_scan_for_.push_back(key);
+  key->reads_book = true;
   cached_->reader.hurry_to(key->needs_id);
   look_up(key);
 }
@@ -284,12 +372,15 @@ void BookPayer::expire(const Key& key, u64 attempt) {
   const OnAnswer done = std::move(found->done);
   operations_ -= found->operations.size();
   key->attempts.erase(found);
-  done({key->is_cold ? PayStatus::not_ready : PayStatus::unknown});
+  const bool is_cold = key->cold_since.has_value();
+  if (is_cold && key->attempts.empty()) finish(key);
+  done({is_cold ? PayStatus::not_ready : PayStatus::unknown});
 }
 
 std::vector<BookPayer::Attempt> BookPayer::finish(const Key& key) {
   if (std::exchange(key->is_finished, true)) return {};
   keys_.erase(key->digest);
+  if (const auto since = key->cold_since) cold_.erase(std::pair(*since, key->digest));
   for (const Attempt& attempt : key->attempts) {
     deadlines_.cancel(attempt.deadline);
     operations_ -= attempt.operations.size();

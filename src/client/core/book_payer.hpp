@@ -4,6 +4,7 @@
 #include "client/core/call_fetcher.hpp"
 #include "client/core/deadlines.hpp"
 #include "client/core/key_file_keeper.hpp"
+#include "client/core/replies.hpp"
 
 namespace keelhold {
 
@@ -11,12 +12,14 @@ namespace keelhold {
 inline constexpr Duration key_retention = std::chrono::days{31};
 
 struct PayRequest {
-  // With none, it gets a fresh random key, which needs no cache. Nobody can repeat such a call.
-  std::optional<std::string> key;
+  std::string key;  // any text, but see dated_key.hpp
   bool atomic = false;
   std::vector<CallOperation> operations;  // a lone CancelKey cancels the key
   // For a key that an outbox of format 1 holds: it never expires. Needs PayerOptions::keeps_whole_book.
   bool is_old_key = false;
+  // The id that an earlier answer gave for this key, if the caller has it. It saves reading the book back
+  // beyond PayerOptions::reach. A wrong one leads to `unknown`.
+  TransferId told_id = 0;
 };
 
 enum class PayStatus : u8 {
@@ -36,6 +39,10 @@ enum class PayStatus : u8 {
   wrong_book,    // the book is unknown, closed, or another member's
 };
 
+constexpr bool is_final(PayStatus status) {
+  return status < PayStatus::unknown;
+}
+
 struct PayAnswer {
   PayStatus status = PayStatus::unknown;
   CallResult result;       // with `decided` and `discarded`
@@ -48,6 +55,18 @@ struct PayerOptions {
   // Answers for old keys, at the cost of a cache that never shrinks. Off, because only an upgraded book has
   // them; turn it on while its old outbox is in use. See journal/key-cache-and-payer.md.
   bool keeps_whole_book = false;
+  // How far back it reads and keeps the book unasked. A key that needs more waits until that has been read.
+  // If all keys are dated, a little over max_key_lead will do.
+  Duration reach = key_retention;
+  // The caller draws all its keys at random, and pays them nowhere else. So the book's ids from before this
+  // payer are never read, and it pays after one round trip. Off, because a key from elsewhere would pay
+  // twice; turn it on in a program that takes no keys from its users. See journal/one-gateway-for-all.md.
+  bool has_only_new_keys = false;
+  // A key is sought back to its date, however old that is. Off, because a key with no date would need the
+  // whole book; turn it on if all keys are dated, and may be repeated at any age. See journal/bugs/w310-*.
+  bool keys_never_expire = false;
+  // With that: no key that find() is asked for can have been paid before this, by its date.
+  Time keys_begin;
   // Of waiting requests; about 40 MB. It also bounds the keys that are being worked on.
   std::size_t max_operations = 262'144;
   KeyFileRules files;
@@ -64,14 +83,17 @@ class BookPayer {
  public:
   using OnAnswer = std::function<void(PayAnswer answer)>;
 
-  // With no `files` it keeps no cache, and no request may have a key. All three outlive the payer and its
-  // jobs.
+  // With no `files` its cache is in memory alone. All three outlive the payer and its jobs.
   BookPayer(Runtime& runtime, LedgerLink& link, Files* files, const PayerOptions& options);
   BookPayer(const BookPayer&) = delete;
   BookPayer& operator=(const BookPayer&) = delete;
 
   // `done` runs once, perhaps before this returns. Call poll() afterwards.
   void pay(PayRequest request, Time deadline, OnAnswer done);
+  // The oldest unexpired call whose key's digest begins with `prefix`, among all that had executed before
+  // this was called. With `keeps_whole_book`, none has expired. `done` runs once, perhaps before this
+  // returns.
+  void find(const KeyPrefix& prefix, Time deadline, OnRead<RecordedCall> done);
   // Why every request would be refused now. Until the cluster has first answered, it is `not_ready`: a
   // request that waited for that might have come during a revocation.
   std::optional<PayStatus> refusal() const { return refusal_; }
@@ -79,10 +101,18 @@ class BookPayer {
   bool is_warm() const { return cached_ && cached_->cache.reaches(cache_horizon()); }
   // Null until the book has been read.
   const BookReading* book() const { return book_ ? &*book_ : nullptr; }
+  // The signer's, by the newest answer.
+  u64 admissions() const { return admissions_; }
+  // The journal has at least this many entries.
+  Position position() const { return position_; }
+  // Operations of the requests that have no answer yet.
+  std::size_t waiting() const { return operations_; }
   const KeyCache* cache() const { return cached_ ? &cached_->cache : nullptr; }
 
   // Call it after every event, and at the time that it returns.
   Time poll();
+  // It has been asked for something since its last poll() began.
+  bool needs_poll() const { return needs_poll_; }
 
  private:
   struct Attempt {
@@ -96,14 +126,15 @@ class BookPayer {
   // One key, with all the requests that wait for it. It is in one queue, job, command or fetch at a time.
   struct PendingKey {
     KeyDigest digest{};
-    bool is_fresh = false;
     bool is_old = false;
+    TransferId told_id = 0;
     Time not_before;  // a dated key is never paid earlier
     std::vector<Attempt> attempts;
-    std::optional<TransferId> read_to;
-    TransferId needs_id = 0;  // the book must be read up to this before it is sent again
-    u64 needs_answer = 0;     // this command's or a later one's, for the ledger's time
-    bool is_cold = false;
+    TransferId read_to = 0;
+    TransferId needs_id = 0;         // the book must be read up to this before it is sent again
+    u64 needs_answer = 0;            // this command's or a later one's, for the ledger's time
+    bool reads_book = false;         // its next command does, to learn why the last one did not execute
+    std::optional<Time> cold_since;  // while it waits in `cold_`
     bool is_finished = false;
   };
   using Key = std::shared_ptr<PendingKey>;
@@ -114,35 +145,53 @@ class BookPayer {
   };
 
   struct DiskLookUp {
-    Key key;
     KeyLookUp look_up;
+    // With null if a file has failed.
+    std::function<void(const KeyLookUp* look_up)> done;
     KeyFile::Shared failed;
     Error error;
   };
 
+  // One call of find().
+  struct PrefixSearch {
+    KeyPrefix prefix{};
+    std::shared_ptr<Waiter<ReadReply<RecordedCall>>> waiter;
+    u64 needs_answer = 0;
+    std::optional<TransferId> needs_id;
+    bool needs_warm_cache = false;  // a cold one did not have it
+  };
+
   struct CachedBook {
-    CachedBook(Runtime& runtime, LedgerLink& link, Files& files, const PayerOptions& options,
+    CachedBook(Runtime& runtime, LedgerLink& link, Files* files, const PayerOptions& options,
                const BookReading& book, Time time);
 
     KeyCache cache;
     BookReader reader;
-    KeyFileKeeper keeper;
+    std::unique_ptr<KeyFileKeeper> keeper;  // none without files
   };
 
-  Time horizon() const;
+  Time clock() const;
+  Time horizon() const {
+    if (!options_.keys_never_expire) return cached_ ? cached_->cache.horizon(clock(), key_retention) : Time{};
+    return options_.keys_begin > book_->set_back_from ? options_.keys_begin : Time{};
+  }
   Time cache_horizon() const { return options_.keeps_whole_book ? Time{} : horizon(); }
+
+  Time since_of(const PendingKey& key) const;
+  Time keep_cache();
 
   bool is_wanted(const Key& key);
   void look_up(const Key& key);
   void search_files();
   void on_looked_up(const Key& key, const KeyLookUp& look_up);
-  void scan_for_fresh_keys();
+  bool has_id(TransferId id) const;
   void fetch(const Key& key, TransferId id);
+  bool try_search(PrefixSearch& search);
 
   void send_commands();
   void send(CommandBody body, std::vector<SentCall> sent);
-  void learn(const GatewayResult& result, Time time);
-  void on_call_result(const SentCall& sent, Call call, const CallResult& result);
+  void learn(const GatewayResult& result, const BlockHeader& header);
+  void on_call_result(const SentCall& sent, Call call, const CallResult& result, bool has_read_book);
 
   void expire(const Key& key, u64 attempt);
   std::vector<Attempt> finish(const Key& key);
@@ -159,6 +208,7 @@ class BookPayer {
   // From the result that saw the longest journal.
   Position position_ = 0;
   Time ledger_time_;
+  u64 era_ = 0;
   u64 admissions_ = 0;
   std::optional<PayStatus> refusal_ = PayStatus::not_ready;
   std::optional<BookReading> book_;
@@ -167,15 +217,22 @@ class BookPayer {
   std::map<KeyDigest, Key> keys_;
   std::size_t operations_ = 0;
   u64 attempts_ = 0;
-  std::vector<Key> blocked_;         // until the cache grows, or an answer comes
-  std::array<u64, 3> blocked_at_{};  // the cache's two ends and `last_answered_`, when they last looked
+  std::vector<Key> blocked_;         // until the cache's end moves, or an answer comes
+  std::array<u64, 4> blocked_at_{};  // the cache's two ends and the last answers, when they last looked
   std::vector<DiskLookUp> disk_look_ups_;
   std::deque<Key> to_send_;
-  std::vector<Key> to_scan_for_;  // fresh keys that are behind
-  bool is_scanning_ = false;
+  std::vector<PrefixSearch> searches_;
+  bool has_cold_searches_ = false;
+  // Until the cache reaches back to their times, the latest first.
+  std::map<std::pair<Time, KeyDigest>, Key, std::greater<>> cold_;
+  // A cache in memory keeps what a key has needed for a while, since such keys seldom come alone.
+  Duration needed_reach_{};
+  Time needed_until_;
+  bool needs_poll_ = true;
 
   u64 last_sent_ = 0;
   u64 last_answered_ = 0;
+  u64 last_read_ = 0;        // the same, of commands that read the book
   bool is_probing_ = false;  // a command with no call is in flight
   bool needs_probe_ = false;
   Time next_probe_;

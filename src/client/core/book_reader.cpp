@@ -5,6 +5,12 @@ namespace {
 
 // Well above the time by which results overtake each other, and well below the time that the ring lasts.
 constexpr Duration gap_timeout = 100ms;
+// In each direction: half of a gateway's queries in flight.
+constexpr u64 max_pages_in_flight = 8;
+constexpr u64 max_ids_in_flight = max_pages_in_flight * PageQuery::max_entries;
+// Reading back starts small, since old pages are dear, and a dated key may need only one entry's time.
+constexpr u64 first_ids_back = 16;
+constexpr u64 growth_back = 8;
 
 u16 page_size(u64 ids) {
   return static_cast<u16>(std::min<u64>(ids, PageQuery::max_entries));
@@ -34,29 +40,53 @@ Time BookReader::read_on(TransferId last_id) {
     gap_end_ = last_id;
     gap_due_ = now + gap_timeout;
   }
-  if (!is_reading_on_ && cache_.end() < wanted_) {
-    is_reading_on_ = true;
-    const u16 count = page_size(std::max(wanted_, last_id) - cache_.end());
-    link_.fetch({book_, cache_.end()}, count, [this](const EntryPage& page) {
-      is_reading_on_ = false;
-      for (const BookRun& run : runs_in(page)) cache_.append(run);
+  // With none in flight, whatever the cache had no room for is asked for again.
+  asked_to_ = std::max(pages_on_ > 0 ? asked_to_ : 0, cache_.end());
+  while (asked_to_ < wanted_ && asked_to_ - cache_.end() < max_ids_in_flight &&
+         pages_on_ < max_pages_in_flight) {
+    const TransferId after = asked_to_;
+    asked_to_ += page_size(std::max(wanted_, last_id) - after);
+    ++pages_on_;
+    fetch(after, asked_to_, [this](const Runs& runs) {
+      --pages_on_;
+      for (const BookRun& run : runs) cache_.append(run);
     });
   }
   return gap_end_ > std::max(wanted_, cache_.end()) ? gap_due_ : never;
 }
 
 void BookReader::read_back() {
-  if (is_reading_back_) return;
-  KEELHOLD_ASSERT(cache_.begin() > cache_.floor());
-  if (std::exchange(below_end_, cache_.begin()) != cache_.begin()) below_.clear();
-  const TransferId after =
-      below_.empty() ? below_end_ - page_size(below_end_ - cache_.floor()) : below_.back().last;
-  is_reading_back_ = true;
-  link_.fetch({book_, after}, page_size(below_end_ - after), [this](const EntryPage& page) {
-    is_reading_back_ = false;
-    std::ranges::copy(runs_in(page), std::back_inserter(below_));
-    if (below_.back().last >= below_end_) cache_.prepend(std::exchange(below_, {}));
-  });
+  const TransferId begin = cache_.begin();
+  KEELHOLD_ASSERT(begin > cache_.floor());
+  if (!back_ || back_->begin != begin) back_ = std::make_shared<BackRead>(BackRead{begin, begin, begin});
+  const u64 window = std::clamp(growth_back * (back_->top - begin), first_ids_back, max_ids_in_flight);
+  TransferId& from = back_->asked_from = std::min(back_->asked_from, begin);
+  while (from > cache_.floor() && begin - from + page_size(window) <= window) {
+    const TransferId last = from;
+    from -= page_size(std::min(window, last - cache_.floor()));
+    fetch(from, last, [this, last, back = back_](Runs runs) {
+      if (back != back_ || back->begin != cache_.begin()) return;
+      auto& arrived = back->arrived;
+      arrived.emplace(last, std::move(runs));
+      while (!arrived.empty() && arrived.begin()->first >= cache_.begin()) {
+        cache_.prepend(arrived.extract(arrived.begin()).mapped());
+      }
+      back->begin = cache_.begin();
+    });
+  }
+}
+
+// All of the ids (after, last].
+void BookReader::fetch(TransferId after, TransferId last, std::function<void(Runs)> done, Runs so_far) {
+  const auto fetch_page = last > cache_.begin() ? &LedgerLink::fetch_urgently : &LedgerLink::fetch;
+  (link_.*fetch_page)(
+      {book_, after}, page_size(last - after),
+      [this, last, done = std::move(done), runs = std::move(so_far)](const EntryPage& page) mutable {
+        std::ranges::copy(runs_in(page), std::back_inserter(runs));
+        const TransferId reached = runs.back().last;
+        if (reached >= last) return done(std::move(runs));
+        fetch(reached, last, std::move(done), std::move(runs));
+      });
 }
 
 }  // namespace keelhold

@@ -8,8 +8,8 @@ namespace keelhold {
 // Of a verified page of a book. A call counts whole, even if the page has only one of its entries.
 std::vector<BookRun> runs_in(const EntryPage& page);
 
-// Fills a KeyCache from the journal, one page at a time in each direction. A book's only writer learns all
-// from its own results, and reads nothing.
+// Fills a KeyCache from the journal, several pages at a time in each direction. A book's only writer learns
+// all from its own results, and reads nothing.
 class BookReader {
  public:
   BookReader(Runtime& runtime, LedgerLink& link, KeyCache& cache, BookId book)
@@ -21,24 +21,34 @@ class BookReader {
   void hurry_to(TransferId id) { wanted_ = std::max(wanted_, id); }
   // Follows the book up to `last_id`. Returns when to call it again.
   Time read_on(TransferId last_id);
-  // Takes the cache's beginning further back, unless that is under way. It must be above its floor.
+  // Takes the cache's beginning further back. It must be above its floor.
   void read_back();
 
  private:
+  using Runs = std::vector<BookRun>;
+
+  void fetch(TransferId after, TransferId last, std::function<void(Runs)> done, Runs so_far = {});
+
   Runtime& runtime_;
   LedgerLink& link_;
   KeyCache& cache_;
   BookId book_;
 
-  bool is_reading_on_ = false;
+  std::size_t pages_on_ = 0;  // in flight
+  TransferId asked_to_ = 0;
   TransferId wanted_ = 0;
   // Results that are on their way may still bring the ids up to this one. It is wanted from `gap_due_` on.
   TransferId gap_end_ = 0;
   Time gap_due_;
 
-  bool is_reading_back_ = false;
-  std::vector<BookRun> below_;  // from pages that stopped short of `below_end_`
-  TransferId below_end_ = 0;
+  // One stretch of reading back. Another begins if anything else moves the cache's beginning.
+  struct BackRead {
+    TransferId top = 0;
+    TransferId begin = 0;
+    TransferId asked_from = 0;
+    std::map<TransferId, Runs, std::greater<>> arrived;  // but not joined to the cache yet, by last id
+  };
+  std::shared_ptr<BackRead> back_;
 };
 
 }  // namespace keelhold

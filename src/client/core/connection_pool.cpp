@@ -81,6 +81,16 @@ std::span<const PublicKey> ConnectionPool::members() const {
   return std::ranges::find(connections_, routes_.front().door, &Connection::id)->members;
 }
 
+void ConnectionPool::expect_answer(DoorId id) {
+  if (Connection* connection = find(id))
+    connection->lingers_until = connection->awaited_until = runtime_.now() + linger;
+}
+
+bool ConnectionPool::is_awaited(DoorId id) {
+  const Connection* connection = find(id);
+  return connection != nullptr && runtime_.now() < connection->awaited_until;
+}
+
 void ConnectionPool::send(DoorId id, const ToDoor& message) {
   if (Connection* connection = find(id)) connection->lingers_until = runtime_.now() + linger;
   links_.send(id, message);
@@ -260,7 +270,9 @@ void ConnectionPool::visit_next_host() {
 
 // Never at the cost of the primary, which may only be slow. A dial that awaits its turn is the last to go.
 void ConnectionPool::make_room_to_visit() {
-  const auto worth = [&](const Connection& one) { return std::pair(!one.state, !is_visited(one)); };
+  const auto worth = [&](const Connection& one) {
+    return std::tuple(!one.state, runtime_.now() < one.awaited_until, !is_visited(one));
+  };
   const Connection* least = nullptr;
   for (const Connection& one : connections_ | std::views::reverse) {
     const bool is_primary = !routes_.empty() && routes_.front().door == one.id;
@@ -406,7 +418,8 @@ bool ConnectionPool::make_room(std::span<const Seat> better, Time now) {
       if (!one.state || now < leave_joining_after_) continue;
       leave_joining_after_ = now + jittered(runtime_, joining_timeout);
       back_off(one.seat, false);
-    } else if (std::ranges::count(better, one.seat) > 0 && one.state == DoorState::open) {
+    } else if ((now < one.awaited_until || std::ranges::count(better, one.seat) > 0) &&
+               one.state == DoorState::open) {
       continue;
     } else if (routes_.size() <= wanted_ && std::ranges::count(routes_, one.id, &Route::door) > 0) {
       continue;

@@ -40,6 +40,9 @@ class ConnectionPool {
   // The doors that stopped serving since the last call. What was sent there must be sent again.
   std::vector<DoorId> take_lost() { return std::exchange(lost_, {}); }
   void send(DoorId id, const ToDoor& message);
+  // For a second, the door is not closed merely because it is no longer wanted.
+  void expect_answer(DoorId id);
+  bool is_awaited(DoorId id);
 
   // Call sort_routes() after anything that may eject or readmit a door.
   DoorScores& scores() { return scores_; }
@@ -80,6 +83,7 @@ class ConnectionPool {
     std::optional<DoorState> state;  // once greeted
     Time promising_until;            // while it does not serve: no other seat is dialled in its place
     Time lingers_until;              // answers may be due, so it is not closed just for being surplus
+    Time awaited_until;              // it holds a request
     std::vector<PublicKey> members;
     Time closed_at;                    // when it last stopped serving
     Time barred_until;                 // it has closed again and again, and is not believed to be open

@@ -18,7 +18,8 @@ class DialBudget {
 
   // How long a request must have been unanswered to justify a dial. `jitter` is from 0 to 1.
   Duration required_wait(double jitter) const {
-    const Duration wait = has_prompt_dials() ? 8 * usual_latency() : wait_when_overdrawn();
+    const Duration prompt_wait = std::min(8 * usual_latency(), prompt_wait_max * (prompt_dials_ + 1));
+    const Duration wait = has_prompt_dials() ? prompt_wait : wait_when_overdrawn();
     return std::chrono::duration_cast<Duration>(wait * (1 - jitter / 4));
   }
 
@@ -46,6 +47,7 @@ class DialBudget {
 
  private:
   static constexpr Duration usual_max = 40ms;
+  static constexpr Duration prompt_wait_max = 80ms;  // times f, since larger clusters are slower
   static constexpr int first_answers = 8;
   static constexpr Duration overdrawn_wait = 360ms;
   static constexpr Duration wait_max = 4s;

@@ -16,6 +16,9 @@ constexpr Duration term_max = 20min;
 constexpr u32 backoff_count_max = 4;
 // A door that offends just rarely enough to be forgiven delays one request in this many.
 constexpr u32 answers_to_forgive = 200;
+// Times f + 1, this is about a cluster's usual latency. A dial can take far longer, since many gateways start
+// together, and a silent door would then hold their first requests for the longest timeout.
+constexpr Duration guess_max = 5ms;
 
 bool is_clearly_slower(Duration took, Duration other) {
   return took > other + std::max(margin_min, other / 2);
@@ -30,7 +33,8 @@ Duration DoorScores::timeout(std::span<const Route> routes) const {
 }
 
 void DoorScores::on_connected(Seat seat, Duration took) {
-  quickest_connect_ = std::min(quickest_connect_, took);
+  const auto weak_quorum = static_cast<int>((seats_.size() + 2) / 3);
+  quickest_connect_ = std::min({quickest_connect_, took, weak_quorum * guess_max});
   seats_[seat].measured = {};
 }
 
@@ -39,17 +43,29 @@ void DoorScores::on_answer(Seat seat, Duration took, Duration timeout) {
   // As in RFC 6298, but clipped: one stall of the whole cluster says little about the next answer.
   record.latency = score(seat) + (std::min(took, timeout) - score(seat)) / 8;
   record.measured = runtime_.now();
+  record.last_answer = took;
   if (took >= timeout || record.backoff_count == 0 || ++record.timely_answers < answers_to_forgive) return;
   record.timely_answers = 0;
   --record.backoff_count;
 }
 
+// One slow answer earns one canary at once, unless the challenger's last was no win. So a slow door is
+// ejected after three slow answers, and a slow cluster costs one canary more.
+bool DoorScores::take_challenge(Seat primary, Seat challenger) {
+  const Duration last = std::exchange(seats_[primary].last_answer, {});
+  const Record& record = seats_[challenger];
+  return (!record.latency || record.wins > 0) && is_clearly_slower(last, score(challenger));
+}
+
 std::optional<Route> DoorScores::next_canary(std::span<const Route> routes) {
-  if (++requests_since_canary_ < challenge_interval || routes.size() < 2) return std::nullopt;
-  const Time now = runtime_.now();
+  ++requests_since_canary_;
+  if (routes.size() < 2) return std::nullopt;
   const auto warm = routes.subspan(1);
   Route chosen = std::ranges::min(warm, {}, [&](const Route& route) { return score(route.seat); });
-  if (!is_clearly_slower(score(routes.front().seat), score(chosen.seat))) {
+  const bool is_urgent = take_challenge(routes.front().seat, chosen.seat);
+  if (!is_urgent && requests_since_canary_ < challenge_interval) return std::nullopt;
+  const Time now = runtime_.now();
+  if (!is_urgent && !is_clearly_slower(score(routes.front().seat), score(chosen.seat))) {
     const auto measured = [&](const Route& route) {
       const Record& record = seats_[route.seat];
       return record.ejection > 0 && now >= record.term_ends ? Time() : record.measured;

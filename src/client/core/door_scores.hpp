@@ -42,8 +42,9 @@ class DoorScores {
  private:
   struct Record {
     std::optional<Duration> latency;
-    Time measured;  // long ago for a new connection
-    u32 wins = 0;   // canaries in a row that were clearly quicker than the primary
+    Duration last_answer{};  // zero once the next request has been sent
+    Time measured;           // long ago for a new connection
+    u32 wins = 0;            // canaries in a row that were clearly quicker than the primary
     u64 ejection = 0;
     Time term_ends;
     u32 backoff_count = 0;
@@ -51,6 +52,7 @@ class DoorScores {
   };
 
   Duration score(Seat seat) const { return seats_[seat].latency.value_or(quickest_connect_); }
+  bool take_challenge(Seat primary, Seat challenger);
 
   Runtime& runtime_;
   std::vector<Record> seats_;

@@ -17,6 +17,8 @@ struct Hedge {
     bool has_answered = false;   // the request or its canary
     bool has_forwarded = false;  // it answered what no other door had
     Time asked;
+    bool may_be_busy =
+        false;  // it was asked for its wait, beside a large request, and has told of no short one
   };
 
   // The doors before this one lose their place. They have had at least as much time.
@@ -32,6 +34,7 @@ struct Hedge {
 
   Digest request{};
   Time started;
+  Time request_sent;
   std::vector<Leg> legs;  // in the order in which they were asked, from the request's own door on
   bool is_copied = false;
   Time last_leg_at;

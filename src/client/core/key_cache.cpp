@@ -29,6 +29,10 @@ void KeyTable::add(const CachedKey& record) {
 }
 
 void KeyTable::find(KeySearch& search) const {
+  if (search.is_by_prefix) {
+    for (const CachedKey& record : records_) search.offer(record);
+    return;
+  }
   const auto first = first_of_.find(search.key);
   if (first == first_of_.end()) return;
   search.offer(records_[first->second]);
@@ -40,17 +44,39 @@ KeyCache::KeyCache(Runtime& runtime, TransferId floor, TransferId last_id, Time 
   parts_.push_back(new_table(last_id, time));
 }
 
-KeyLookUp KeyCache::look_up(const KeyDigest& key, Time since) const {
-  KeyLookUp result{.search = {key, since}, .read_to = end()};
+// A pause that ends after `now` was a leap that has been set back, and counts only up to `now`.
+Time KeyCache::horizon(Time now, Duration retention) const {
+  Time horizon = now - retention;
+  Time later = now;
+  for (auto part = parts_.rbegin(); part != parts_.rend() && later >= horizon; ++part) {
+    horizon -= idle_between(part->span.end(), later);
+    later = std::min(now, part->span.before);
+    horizon -= std::min(part->span.idle, now - later);
+  }
+  return horizon;
+}
+
+KeyLookUp KeyCache::look_up(const KeySearch& search) const {
+  KeyLookUp result{.search = search, .read_to = end()};
   for (const KeyPart& part : parts_) {
-    if (part.span.newest < since) continue;
+    if (part.span.newest < search.since) continue;
     if (part.table) {
       part.table->find(result.search);
-    } else if (part.file->may_hold(key)) {
+    } else if (search.is_by_prefix || part.file->may_hold(search.key)) {
       result.files.push_back(part.file);
     }
   }
   return result;
+}
+
+bool KeyCache::rules_out(const KeyDigest& key, TransferId after) const {
+  KeySearch search{key};
+  for (auto part = parts_.rbegin(); part != parts_.rend(); ++part) {
+    if (part->table) part->table->find(search);
+    if (search.found || (part->file && part->file->may_hold(key))) return false;
+    if (part->span.after <= after) return true;
+  }
+  return false;
 }
 
 void KeyCache::append(const BookRun& run) {
@@ -60,6 +86,7 @@ void KeyCache::append(const BookRun& run) {
   }
   const auto extend = [&](const BookRun& next) {
     if (next.last <= end()) return;
+    parts_.back().span.idle += idle_between(parts_.back().span.end(), next.time);
     add_key(parts_.back(), next);
     parts_.back().span.last = next.last;
   };
@@ -73,9 +100,13 @@ void KeyCache::prepend(std::span<const BookRun> runs) {
   if (runs.empty() || !extends_back(runs.front().first - 1, runs.back().last)) return;
   if (parts_.size() == 1 || parts_.front().is_sealed) push_front(new_table(begin(), {}));
   KeyPart& part = parts_.front();
+  Time previous = runs.front().time;
   for (const BookRun& run : runs) {
-    if (run.first <= part.span.after) add_key(part, run);
+    if (run.first > part.span.after) break;
+    part.span.idle += idle_between(std::exchange(previous, run.time), run.time);
+    add_key(part, run);
   }
+  part.span.idle += idle_between(previous, part.span.before);
   part.span.after = runs.front().first - 1;
   part.span.before = runs.front().time;
 }

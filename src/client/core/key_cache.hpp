@@ -69,8 +69,13 @@ class KeyCache {
   TransferId end() const { return parts_.back().span.last; }
   // It has every call up to end() that executed at `since` or later.
   bool reaches(Time since) const { return begin() <= floor_ || parts_.front().span.before < since; }
-  // It must reach `since`.
-  KeyLookUp look_up(const KeyDigest& key, Time since) const;
+  // Calls before this are older than `retention`, without their idle time. It may move back until it is
+  // reached.
+  Time horizon(Time now, Duration retention) const;
+  // Finding nothing means nothing, unless it reaches the search's `since`.
+  KeyLookUp look_up(const KeySearch& search) const;
+  // Whether it can tell from memory that no id in (after, end()] has the key.
+  bool rules_out(const KeyDigest& key, TransferId after) const;
 
   // Runs may come in any order, and more than once. One that would leave a gap waits for it to be filled.
   void append(const BookRun& run);

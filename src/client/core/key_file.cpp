@@ -37,8 +37,13 @@ CachedKey CachedKey::of(const KeyDigest& key, TransferId id, Time time) {
   return {key, id, static_cast<u32>(std::clamp<std::int64_t>(seconds, 0, std::numeric_limits<u32>::max()))};
 }
 
+bool KeySearch::matches(const KeyDigest& other) const {
+  return is_by_prefix ? std::equal(key.begin(), key.begin() + sizeof(KeyPrefix), other.begin())
+                      : key == other;
+}
+
 void KeySearch::offer(const CachedKey& record) {
-  if (record.key != key || record.time() < since) return;
+  if (!matches(record.key) || record.time() < since) return;
   if (!found || record.id < *found) found = record.id;
 }
 
@@ -160,7 +165,8 @@ KeyFileHeader KeyFile::merged_header(const KeyFile& older, const KeyFile& newer)
   const KeySpan& second = newer.header_.span;
   KEELHOLD_ASSERT(first.after <= second.after && second.after <= first.last);
   KeyFileHeader header = first.last > second.last ? older.header_ : newer.header_;
-  header.span = {first.after, header.span.last, first.before, std::max(first.newest, second.newest)};
+  header.span = {first.after, header.span.last, first.before, std::max(first.newest, second.newest),
+                 first.idle + idle_between(first.end(), second.before) + second.idle};
   return header;
 }
 
@@ -196,7 +202,7 @@ Expected<> KeyFile::find(KeySearch& search) const {
     const auto records = read_pages(page, 1);
     KEELHOLD_TRY(records);
     for (const CachedKey& record : *records) search.offer(record);
-    if (index_[page].last != search.key) break;
+    if (!search.matches(index_[page].last)) break;
   }
   return {};
 }

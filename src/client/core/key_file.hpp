@@ -12,6 +12,9 @@
 
 namespace keelhold {
 
+// The start of a KeyDigest.
+using KeyPrefix = std::array<u8, 8>;
+
 struct CachedKey {
   static constexpr std::size_t encoded_bytes = 28;
 
@@ -30,16 +33,26 @@ struct KeySearch {
   KeyDigest key{};
   Time since;
   std::optional<TransferId> found;
+  bool is_by_prefix = false;  // only a KeyPrefix counts, and the rest of `key` is zeros
 
+  bool matches(const KeyDigest& other) const;
   void offer(const CachedKey& record);
 };
+
+// A pause in a book ages its keys by a day at most, since it may be a leap of every clock.
+inline Duration idle_between(Time earlier, Time later) {
+  return std::max<Duration>(later - earlier - std::chrono::days{1}, {});
+}
 
 // The ids (after, last] of a book.
 struct KeySpan {
   TransferId after = 0;
   TransferId last = 0;
-  Time before;  // every call up to `after` had executed by then
-  Time newest;  // of its own calls
+  Time before;      // every call up to `after` had executed by then
+  Time newest;      // of its own calls
+  Duration idle{};  // by how much the pauses before its calls exceeded a day, in all
+
+  Time end() const { return std::max(before, newest); }
 };
 
 struct KeyFileHeader {

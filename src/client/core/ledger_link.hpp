@@ -8,25 +8,29 @@
 
 namespace keelhold {
 
-// All that a BookPayer needs of the cluster, as one gateway. A link never gives up, hands over only what it
-// has verified, and calls back on the logic's thread: never before the call has returned, and never after the
-// payer is gone.
+// All that a BookPayer needs of the cluster, as one gateway. A link never gives up on what is wanted, hands
+// over only what it has verified, and calls back on the logic's thread: never before the call has returned,
+// and never after the payer is gone.
 class LedgerLink {
  public:
-  // `time` is that of the block's attested header.
-  using OnResult = std::function<void(const GatewayResult& result, Time time)>;
+  using OnResult = std::function<void(const GatewayResult& result, const BlockHeader& attested)>;
   using OnPage = std::function<void(const EntryPage& page)>;
+  using GivesUp = std::function<bool()>;
 
   virtual ~LedgerLink() = default;
 
   // A command that is sent now would not just wait behind others. Until then, calls gather into larger ones.
   virtual bool has_room() const = 0;
   // Signs one command, with a fresh nonce. It may execute more than once, and the result may be of any of
-  // those executions.
-  virtual void send(u64 admissions, const CommandBody& body, OnResult done) = 0;
-  // The id after `start` must exist. The page has 1 to `count` entries, has passed check_page(), and its
-  // header is attested.
+  // those executions. Before sending it again the link may call `gives_up`, and drops it if that says so.
+  virtual void send(u64 admissions, const CommandBody& body, OnResult done, GivesUp gives_up) = 0;
+  // The `count` ids after `start` must exist. The page has 1 to `count` entries, has passed check_page(), and
+  // its header is attested.
   virtual void fetch(const BookAfter& start, u16 count, OnPage done) = 0;
+  // The same, for a page without which the book cannot pay. It waits behind no statement or retry.
+  virtual void fetch_urgently(const BookAfter& start, u16 count, OnPage done) {
+    fetch(start, count, std::move(done));
+  }
 };
 
 }  // namespace keelhold

@@ -7,10 +7,15 @@ namespace {
 
 constexpr std::size_t most_in_flight = 16;
 constexpr Duration longest_first_timeout = 200ms;
+// A full page may wait behind seven others, and a copy of it is dear.
+constexpr Duration time_per_page_entry = 100us;
 constexpr Duration longest_timeout = 4s;
 constexpr Duration first_pause = 2ms;
 constexpr Duration longest_pause = 1s;
 constexpr Duration longest_wait_for_turn = most_in_flight * longest_pause;
+constexpr int retry_gaps_remembered = 4;
+// Queries stand in line by their numbers.
+constexpr u64 first_ordinary_number = u64{1} << 48;
 constexpr u32 failures_to_widen = 4;
 constexpr u32 failures_to_take_turns = 8;
 constexpr u32 tries_out_of_turn = 4;
@@ -19,10 +24,15 @@ constexpr Duration overtaken_retry_gap = 4s;
 constexpr Duration dripping_time_min = 300ms;
 constexpr Duration detour_time = 10min;
 
+bool waits_for_news(const Query& query) {
+  const auto* read = std::get_if<ReadPage>(&query.question);
+  return read != nullptr && read->page.waits;
+}
+
 }  // namespace
 
 u64 Queries::ask(Query query) {
-  const u64 number = ++last_number_;
+  const u64 number = ++last_number_ + (query.is_urgent ? 0 : first_ordinary_number);
   std::visit([&](auto& question) { question.query = number; }, query.question);
   asking_.emplace(number, Asking{std::move(query), runtime_.now()});
   return number;
@@ -53,6 +63,7 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
     if (finding == Query::Finding::in_part) {
       on_short_page(door, is_awaited, asking);
     } else {
+      adapt_retry_gap(asking);
       asking_.erase(found);
     }
     if (was_stuck) retry_at_once();
@@ -61,6 +72,27 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
   if (is_awaited) on_failed(asking);
   // A door cannot check a reply. The lie may be its replica's, and a visit must wait for the other sources.
   if (finding == Query::Finding::lie && !source && !is_visited) pool_.dismiss(door);
+}
+
+void Queries::slow_down(Duration retry_gap) {
+  const Time now = runtime_.now();
+  retry_gap_ = std::clamp(retry_gap, now < retry_gap_until_ ? retry_gap_ : 0us, longest_timeout);
+  retry_gap_until_ = now + retry_gaps_remembered * retry_gap_;
+}
+
+// If every open door failed a query that was then answered slowly, history is overloaded. Later queries must
+// not each begin with quick retries again.
+void Queries::adapt_retry_gap(const Asking& answered) {
+  if (answered.first_sent == never) return;
+  const Time now = runtime_.now();
+  if (now - answered.last_sent < longest_first_timeout) {
+    // Those that still rest keep their places in line, and would hold up a long backlog.
+    if (std::exchange(retry_gap_, retry_gap_ / 2) > longest_first_timeout &&
+        retry_gap_ <= longest_first_timeout)
+      retry_at_once();
+  } else if (answered.failures >= std::max<std::size_t>(pool_.routes().size(), 2)) {
+    slow_down(2 * (now - answered.first_sent));
+  }
 }
 
 void Queries::on_short_page(DoorId door, bool is_awaited, Asking& asking) {
@@ -108,7 +140,21 @@ void Queries::on_lost(DoorId door) {
   }
 }
 
+// A query that waits is never overdue, since there may be nothing to tell. It only goes round the open doors.
+void Queries::send_waiting(Asking& asking) {
+  asking.door = door_after(last_without_news_);
+  asking.last_sent = runtime_.now();
+  asking.next_try = asking.last_sent + PageQuery::max_wait + 2 * longest_first_timeout;
+  send(asking, *asking.door, std::nullopt);
+}
+
+void Queries::on_no_news(Asking& asking) {
+  last_without_news_ = std::exchange(asking.door, std::nullopt);
+  asking.next_try = asking.last_sent + PageQuery::wait_interval;
+}
+
 void Queries::on_failed(Asking& asking) {
+  if (waits_for_news(asking.query)) return on_no_news(asking);
   if (asking.source) detour_ = {};
   last_to_fail_ = std::exchange(asking.door, std::nullopt);
   const Duration pause = jittered(runtime_, doubled(first_pause, asking.failures, longest_pause));
@@ -120,6 +166,7 @@ void Queries::on_failed(Asking& asking) {
         std::min(std::max(last_turn_, runtime_.now()) + pause, runtime_.now() + longest_wait_for_turn);
     asking.next_try = last_turn_;
   }
+  asking.next_try = std::max(asking.next_try, std::min(asking.last_sent + retry_gap_, retry_gap_until_));
   ++asking.failures;
   // Each of two doors has failed twice. The pauses between tries are the jitter.
   const bool has_waited = runtime_.now() - asking.asked >= pool_.budget().required_wait(0);
@@ -139,20 +186,23 @@ void Queries::expire(Asking& asking) {
   ++asking.silences;
 }
 
-DoorId Queries::next_door() const {
+DoorId Queries::door_after(std::optional<DoorId> door) const {
   const auto routes = pool_.routes();
-  auto next = std::ranges::find(routes, last_to_fail_, &Route::door);
+  auto next = std::ranges::find(routes, door, &Route::door);
   return next != routes.end() && ++next != routes.end() ? next->door : routes.front().door;
 }
 
 void Queries::send(Asking& asking) {
   if (pool_.routes().empty()) return;
+  if (waits_for_news(asking.query)) return send_waiting(asking);
   const auto visited = pool_.visited_door();
   const bool tries_visited = visited && asking.failures > 0 && std::exchange(asking.visit, visit_) != visit_;
-  asking.door = tries_visited ? *visited : next_door();
+  asking.door = tries_visited ? *visited : door_after(last_to_fail_);
   asking.last_sent = runtime_.now();
   asking.first_sent = std::min(asking.first_sent, asking.last_sent);
-  const Duration timeout = std::min(pool_.timeout(), longest_first_timeout);
+  Duration timeout = std::min(pool_.timeout(), longest_first_timeout);
+  if (const auto* read = std::get_if<ReadPage>(&asking.query.question))
+    timeout += time_per_page_entry * read->page.count;
   const auto rounds = static_cast<u32>(asking.silences / pool_.routes().size());
   asking.next_try = runtime_.now() + doubled(timeout, rounds, longest_timeout);
   const bool takes_detour = runtime_.now() < detour_.until &&

@@ -11,13 +11,14 @@ struct Query {
   // After `in_part`, the rest is asked of another door, or one could hand it out an entry at a time.
   // `examine` amends the question to that rest. So it keeps its age, and replies that are on their way count.
   enum class Finding : u8 { answered, in_part, not_here, lie };
-  using Question = std::variant<Probe, WalkAccount, FindVerdict, ReadJournal>;
+  using Question = std::variant<Probe, WalkAccount, FindVerdict, ReadJournal, ReadPage>;
 
   Question question;
   // Checks a reply, which may be of any kind, and acts on it if it is good.
   std::function<Finding(const FromDoor& reply)> examine;
   // False once nobody waits for the answer.
   std::function<bool()> is_wanted;
+  bool is_urgent = false;  // payments wait for it, so it goes before all that are not
 };
 
 // Puts each query to one door after another until one answers it well.
@@ -29,6 +30,8 @@ class Queries {
   u64 ask(Query query);
   void amend(u64 number, Query::Question question);
   void on_reply(DoorId door, u64 number, const FromDoor& reply);
+  // Requests have shown the whole cluster to be slow. For a while, no query is tried again sooner than this.
+  void slow_down(Duration retry_gap);
   void on_lost(DoorId door);
   void poll(WakeTime& wake);
 
@@ -64,10 +67,13 @@ class Queries {
   void overtake(u64 first_in_line, WakeTime& wake);
   void retry_overtaken(u64 first_in_line, WakeTime& wake);
   void for_each_tried(const std::function<void(Asking&)>& act);
+  void adapt_retry_gap(const Asking& answered);
   void on_short_page(DoorId door, bool is_awaited, Asking& asking);
-  DoorId next_door() const;
+  DoorId door_after(std::optional<DoorId> door) const;
   void send(Asking& asking);
   void send(const Asking& asking, DoorId door, std::optional<Seat> source);
+  void send_waiting(Asking& asking);
+  void on_no_news(Asking& asking);
   void on_failed(Asking& asking);
   void expire(Asking& asking);
   void retry_at_once();
@@ -78,8 +84,11 @@ class Queries {
   u64 last_number_ = 0;
   std::map<u64, Asking> asking_;
   std::optional<DoorId> last_to_fail_;
+  std::optional<DoorId> last_without_news_;  // the same, for queries that wait
   Detour detour_;
   Time last_turn_;
+  Duration retry_gap_{};  // the least between two tries of a query
+  Time retry_gap_until_;
   Time next_retry_;  // of a query that has used its tries out of turn
   u64 visit_ = 0;
   u64 overtaker_ = 0;  // the number of the last query that was tried out of turn

@@ -8,15 +8,53 @@
 namespace keelhold {
 namespace {
 
-constexpr std::string_view prefix = "keelhold-receipt-1:";
+// The bytes of a receipt. Its prefix says which kind of entry it has.
+template <class Shown>
+struct WrittenReceipt {
+  static constexpr std::string_view prefix =
+      std::is_same_v<Shown, JournalEntry> ? "keelhold-receipt-1:" : "keelhold-receipt-2:";
 
-std::optional<Receipt> parse(std::string_view text) {
-  const auto digits = digits_after(prefix, text);
+  Digest cluster{};
+  Position position = 0;
+  Shown entry;
+  MerklePath path;
+  AttestedHeader attested;
+};
+
+template <class Shown>
+std::optional<Receipt> parse_as(std::string_view text) {
+  const auto digits = digits_after(WrittenReceipt<Shown>::prefix, text);
   if (!digits) return std::nullopt;
   Bytes bytes(digits->size() / 2);
   if (!from_hex(*digits, bytes)) return std::nullopt;
-  auto receipt = decode<Receipt>(bytes);
-  return receipt ? std::optional(std::move(*receipt)) : std::nullopt;
+  const auto written = decode<WrittenReceipt<Shown>>(bytes);
+  if (!written) return std::nullopt;
+  return Receipt{written->cluster, {written->position, written->entry, written->path}, written->attested};
+}
+
+std::optional<Receipt> parse(std::string_view text) {
+  if (auto receipt = parse_as<EntryView>(text)) return receipt;
+  return parse_as<JournalEntry>(text);
+}
+
+template <class Side>
+Seal sealed(const std::variant<Seal, OpenSide<Side>>& side) {
+  const auto* open = std::get_if<OpenSide<Side>>(&side);
+  return open != nullptr ? seal_of(*open) : std::get<Seal>(side);
+}
+
+// One leaf's joint proof has the nodes of its path, from left to right. The highest is at either end.
+MerklePath path_from(std::span<const Digest> proof, u64 index, u64 tree_size) {
+  MerklePath path(proof.size());
+  while (!proof.empty()) {
+    const u64 left_size = std::bit_floor(tree_size - 1);
+    const bool is_left = index < left_size;
+    path[proof.size() - 1] = is_left ? proof.back() : proof.front();
+    proof = proof.subspan(is_left ? 0 : 1, proof.size() - 1);
+    index -= is_left ? 0 : left_size;
+    tree_size = is_left ? left_size : tree_size - left_size;
+  }
+  return path;
 }
 
 // Only tells why attests() has said no.
@@ -36,8 +74,22 @@ ReceiptFlaw explain(Verifier& verifier, const Receipt& receipt, Time at) {
 
 }  // namespace
 
+Receipt sealed_receipt(const Digest& cluster, const EntryPage& page) {
+  KEELHOLD_ASSERT(page.entries.size() == 1);
+  const auto& [position, view] = page.entries.front();
+  return {cluster,
+          {position, EntryView{view.head, sealed(view.first), sealed(view.second), view.tail},
+           path_from(page.proof, position, page.attested.header.journal_size)},
+          page.attested};
+}
+
 std::string to_text(const Receipt& receipt) {
-  return std::string(prefix) + to_hex(encode(receipt));
+  const auto write = [&]<class Shown>(const Shown& entry) {
+    const WrittenReceipt<Shown> written{receipt.cluster, receipt.proven.position, entry, receipt.proven.path,
+                                        receipt.attested};
+    return std::string(WrittenReceipt<Shown>::prefix) + to_hex(encode(written));
+  };
+  return std::visit(write, receipt.proven.entry);
 }
 
 std::string_view to_string(ReceiptFlaw flaw) {

@@ -2,7 +2,8 @@
 
 // The proof that the journal holds an entry, for somebody who has nothing but the genesis file.
 
-#include "protocol/journal_entry.hpp"
+#include "protocol/feed.hpp"
+#include "protocol/proven_entry.hpp"
 
 namespace keelhold {
 
@@ -12,7 +13,10 @@ struct Receipt {
   AttestedHeader attested;
 };
 
-// One line, without its end.
+// Of a verified page with one entry. It shows neither side, and so nothing of either member's volume.
+Receipt sealed_receipt(const Digest& cluster, const EntryPage& page);
+
+// One line, without its end. It names the entry's format.
 std::string to_text(const Receipt& receipt);
 
 // In the order in which they are looked for.

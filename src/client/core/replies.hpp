@@ -1,61 +1,72 @@
 #pragma once
 
-// What a gateway is asked, and what it tells its caller.
+// What a gateway tells its caller about a read. For payments, see book_payer.hpp.
 
+#include "protocol/command_result.hpp"
+#include "protocol/feed.hpp"
 #include "protocol/journal_entry.hpp"
 
 namespace keelhold {
 
-struct Trace;
-
-// A transfer before it has an id.
-struct Payment {
-  AccountId debit = 0;
-  AccountId credit = 0;
-  Amount amount = 0;
-  Reference reference{};
+enum class ReadError : u8 {
+  // These two say nothing about the ledger.
+  unavailable,  // the deadline passed
+  busy,         // too many reads are waiting
+  // These are proved.
+  not_admitted,  // this gateway is revoked, or has another signing key
+  wrong_book,    // the book is unknown, closed, or another member's
+  not_found,
+  cursor_lost,  // it is beyond the feed, or its tag is not that entry's
 };
 
-enum class Fate : u8 {
-  unknown,      // the deadline passed. It may have been executed, or yet be: ask again with this id
-  decided,      // `outcome` is the id's one verdict, and `position` its journal entry
-  id_conflict,  // the id was decided for other contents, at `position`; these moved nothing
-  void_id,      // the id never had a verdict and never will; nothing moved
-  held,    // its id is spent, but the outbox keeps it. It is not sent again unless the member releases it
-  unused,  // the ledger has seen no id as high so far. An order with this one may still be under way
+template <class Value>
+using ReadReply = tl::expected<Value, ReadError>;
+template <class Value>
+using OnRead = std::function<void(ReadReply<Value> reply)>;
+
+// What some ordered reads saw, all at one moment.
+struct Readings {
+  std::vector<ReadResult> reads;  // one for each, in order: a DeclinedRead, or the read's own kind
+  Position position = 0;          // they saw the entries below this
+  u64 admissions = 0;             // the reading gateway's
+  std::shared_ptr<const AttestedHeader> attested;
 };
 
-std::string_view to_string(Fate fate);
-
-struct TransferReply {
-  Transfer transfer;  // as asked; for a look-up, as decided
-  Fate fate = Fate::unknown;
-  Outcome outcome = Outcome::invalid;  // only if decided
-  Position position = no_position;
-  // On the last reply to a call of transfer(), if a door sampled the request that completed the call.
-  std::shared_ptr<const Trace> trace;
+// An entry of either format, as its member sees it.
+struct PlacedEntry {
+  Position position = 0;
+  std::variant<JournalEntry, EntryView> entry;
 };
-
-// The verdict that gives a held payment up for good: its release, with the amount 0.
-bool is_discard(const TransferReply& reply);
-
-// What the last word on an id means for one who asked with these contents.
-TransferReply reply_to(const Transfer& asked, const TransferReply& last_word);
 
 struct StatementLine {
   Position position = 0;
-  JournalEntry entry;
+  // Another member's side is left empty, so `first.is_of_call()` tells whether it has a book and an id. A
+  // transfer of format 1 always has them, and names no members.
+  Entry entry;
 };
 
 // One account, as it was when the journal had exactly `position` entries.
 struct AccountReply {
-  Outcome outcome = Outcome::ok;  // or invalid, forbidden, not_admitted
+  Verdict verdict = Verdict::ok;  // or invalid, forbidden
   Position position = 0;
-  Amount balance = 0;
-  std::vector<StatementLine> lines;  // a statement's settled transfers, newest first
+  Amount balance = 0;  // what is reserved is part of it
+  Amount reserved = 0;
+  AccountState state = AccountState::active;
+  std::vector<StatementLine> lines;  // settled transfers, captures and returns, newest first
   Position older = no_position;      // the account's next entry before the last line
 
   bool has_older() const { return older != no_position; }
+};
+
+// For a verified entry of that member's feed.
+inline FeedCursor cursor_after(const PageEntry& entry, MemberId member) {
+  return FeedCursor::after(entry.view.sequence_of(member), view_leaf(entry.view).value_or(Digest{}));
+}
+
+// Consecutive entries of a member's feed.
+struct FeedEvents {
+  std::vector<PageEntry> entries;
+  FeedCursor next;  // after the last of them
 };
 
 }  // namespace keelhold

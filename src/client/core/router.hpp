@@ -6,8 +6,10 @@
 
 #include "client/core/door_search.hpp"
 #include "client/core/hedge.hpp"
+#include "client/core/operation_window.hpp"
 #include "client/core/queries.hpp"
 #include "client/core/send_window.hpp"
+#include "client/core/slow_spell.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -15,6 +17,7 @@ namespace keelhold {
 struct RouterCounts {
   u64 requests = 0;         // distinct, canaries too
   u64 operations_sent = 0;  // counted again each time that their request is sent
+  u64 queries = 0;          // distinct
   u64 canaries = 0;
   u64 hedges = 0;  // copies sent
   u64 refusals = 0;
@@ -24,8 +27,8 @@ struct RouterCounts {
 };
 
 // Carries any signed request to the cluster, and brings back only an answer that f + 1 seats attest. It
-// finds, watches and changes doors by itself, and never gives up. A request may be executed more than once on
-// the way, and the answer may be to any of those executions.
+// finds, watches and changes doors by itself, and never gives up by itself. A request may be executed more
+// than once on the way, and the answer may be to any of those executions.
 //
 // It takes no door's word about anything. A door loses its place when another seat does the same job better:
 // in a hedge, if it is late, or with canaries, if it is only slow. Behind those stands the DoorSearch.
@@ -41,14 +44,15 @@ class Router final : public DoorLogic {
   Router& operator=(const Router&) = delete;
 
   // The answer has one result for each operation. The same request must not be under way already.
-  void submit(Request request, OnAnswer done);
+  // `gives_up`, if given, is asked whenever the request would go to another door. If it says so, that is the
+  // end.
+  void submit(Request request, OnAnswer done, std::function<bool()> gives_up = {});
   // A refused payment may wait for hours, while doors still take reads. So one request at a time, with no
   // transfer in it, may pass it. That takes no room in the window, and its answer shortens no pause.
   bool may_pass() const { return refused_payments_ > 0 && !passing_ && !pool_.routes().empty(); }
   void submit_passing(Request request, OnAnswer done);
   // The doors of f + 1 seats have refused a payment that has now waited for some seconds.
   bool are_payments_refused() const;
-  bool is_a_payment_refused_by(std::size_t seats) const;
   // The newest attested header that some door will show. Only an ordered request proves that none is newer.
   void fetch_header(std::function<void(const AttestedHeader&)> done);
   // Returns the query's number.
@@ -79,9 +83,11 @@ class Router final : public DoorLogic {
     Digest digest{};
     std::size_t operations = 0;
     OnAnswer done;
+    std::function<bool()> gives_up;
     Time overdue_at;             // never changes
     u64 visit = 0;               // the last whose door was given it
     std::optional<Route> route;  // while in flight
+    DoorId former_door = 0;      // which may still have it
     bool is_stopgap = false;     // it went to an ejected door, for want of a better one
     bool was_refused = false;
     std::bitset<limits::seats> refused_by;  // of a payment: the seats whose doors did, a copy too
@@ -98,7 +104,14 @@ class Router final : public DoorLogic {
     u64 visit = 0;
     Digest request{};
     Time sent;
-    bool is_answered = false;
+    std::optional<Time> answered_at;
+  };
+
+  // How long requests wait at the visited door, by its own word.
+  struct ToldWait {
+    u64 visit = 0;
+    Time asked;
+    std::optional<Duration> wait;
   };
 
   struct Canary {
@@ -109,11 +122,15 @@ class Router final : public DoorLogic {
   };
 
   bool can_send() const;
+  bool has_queued(const PendingRequest& request) const;
   Requests::iterator enqueue(Request request, OnAnswer done);
   void sign(Query::Question& question) const;
   void on_answer(DoorId door, Answer answer);
   void on_refusal(DoorId door, const Refusal& refusal);
+  void on_told_wait(DoorId door, Duration wait);
   bool is_canary(DoorId door, const Digest& request) const;
+  void give_up_on_canary();
+  void keep_doors_that_hold_requests();
   void end_canary(Duration took);
   void measure(const PendingRequest& request, DoorId door);
   void finish(Requests::iterator request, const Answer& answer);
@@ -121,6 +138,7 @@ class Router final : public DoorLogic {
   Route target() const;
   void send_waiting();
   void launch(Requests::iterator waiting);
+  void drop(Requests::iterator waiting);
   void send(const PendingRequest& request, DoorId door);
   Digest send_canary(DoorId door);
   void take_back(Requests::iterator request);
@@ -143,6 +161,7 @@ class Router final : public DoorLogic {
 
   Duration large_excuse() const;
   void search(WakeTime& wake);
+  bool is_worth_a_copy(const PendingRequest& request, DoorId visited);
   void hand_over(PendingRequest& request, DoorId door);
   void try_oldest_read(DoorId door, WakeTime& wake);
   void on_trial_answer(Trial& trial);
@@ -153,10 +172,13 @@ class Router final : public DoorLogic {
   std::function<Request()> make_canary_;
   ConnectionPool pool_;
   SendWindow window_;
+  OperationWindow operation_window_;
   Queries queries_;
   DoorSearch search_;
   Trial trial_;
   Trial read_trial_;  // beside a payment that doors refuse
+  ToldWait visited_wait_;
+  Time dropped_overdue_at_ = never;  // passes to the next request, so giving up does not put off the search
   Requests waiting_;
   Requests in_flight_;  // in the order in which they were sent
   std::size_t operations_in_flight_ = 0;
@@ -170,6 +192,7 @@ class Router final : public DoorLogic {
   u32 free_hedges_;             // enough for f colluders, one after another
   u32 hedge_debt_ = 0;
   Time last_needless_hedge_;
+  SlowSpell slow_spell_;
   Time last_measured_;
   Time next_widening_;
   Time extras_paid_until_;

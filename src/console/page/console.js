@@ -51,20 +51,47 @@ function size(bytes) {
   return `${number(bytes / scale, 1)} ${unit}`;
 }
 
-function health({ seats, f, stalled_s }) {
+// The alarms that say what slows the service, and how the headline puts each.
+const CULPRITS = new Map([
+  ["replica_unreached", "is out of reach"],
+  ["replica_starved", "is starved"],
+  ["disk_slow", "has a slow disk"],
+  ["link_lossy", "loses packets"],
+  ["replica_lagging", "lags"],
+]);
+const MOST_IN_HEADLINE = 3;
+
+const raises = (seat, name) => seat.alarms.some((alarm) => alarm.name === name);
+
+function culprits({ seats, alarms }) {
+  const all = [
+    ...seats.flatMap((seat) => [...CULPRITS].filter(([name]) => raises(seat, name)).slice(0, 1)
+      .map(([, words]) => `seat ${seat.seat} ${words}`)),
+    ...alarms.map(({ member }) => `member ${member} floods`),
+  ];
+  const more = all.splice(MOST_IN_HEADLINE).length;
+  return all.join(", ") + (more > 0 ? `, and ${more} more` : "");
+}
+
+function health(state) {
+  const { seats, f, stalled_s, spare_seats, spare_healthy_seats } = state;
+  const named = culprits(state);
+  const because = named && `: ${named}`;
   const quorum = 2 * f + 1;
   const voting = seats.filter((seat) => seat.voting).length;
   const alarms = seats.flatMap((seat) => seat.alarms).length;
   const accused = seats.find((seat) => seat.accused);
-  if (stalled_s > STALL_S) return ["bad", `Stalled for ${duration(stalled_s)}`];
+  if (stalled_s > STALL_S) return ["bad", `Stalled for ${duration(stalled_s)}${because}`];
   if (seats.filter((seat) => seat.answers).length < quorum) return ["bad", "Too few wardens answer"];
-  if (voting < quorum) return ["bad", "Too few seats vote"];
+  if (spare_seats < 0) return ["bad", `Too few seats vote${because}`];
+  if (spare_healthy_seats < 0) return ["bad", `Slowed${because}`];
   if (accused) return ["uneasy", `Serving, and replacing seat ${accused.seat}, which was caught lying`];
+  if (named) return ["uneasy", `Serving, but ${named}`];
   if (alarms > 0) return ["uneasy", `Serving, with ${alarms} alarm${alarms > 1 ? "s" : ""}`];
   return voting < seats.length ? ["uneasy", "Serving, short of a seat"] : ["good", "Serving"];
 }
 
-function figures({ seats, f, points, journal_size, epoch }) {
+function figures({ seats, f, points, journal_size, epoch, spare_seats, spare_healthy_seats }) {
   const figure = (title, value, note) =>
     html("div", "panel", html("h2", "quiet", title), html("strong", "", value), html("p", "quiet", note));
   const { rate, p99_ms } = points.at(-1);
@@ -75,6 +102,10 @@ function figures({ seats, f, points, journal_size, epoch }) {
     figure("Slowest 1%", p99_ms === null ? UNKNOWN : `${number(p99_ms, 1)} ms`, "from a door's receipt to its answer"),
     figure("Seats voting", `${seats.filter((seat) => seat.voting).length} of ${seats.length}`,
       `${2 * f + 1} are needed; epoch ${number(epoch)}`),
+    figure("Seats to spare", spare_seats > 0 ? number(spare_seats) : "none",
+      spare_seats < 0 ? "too few vote for payments to settle"
+        : spare_healthy_seats < 0 ? "before payments stop; they are slowed already"
+          : `before payments stop; ${spare_healthy_seats || "none"} at full speed`),
     figure("Window of vulnerability",
       windows.includes("unbounded") ? "unbounded" : windows.length ? duration(Math.max(...windows)) : UNKNOWN,
       `safe while at most ${f} seat${f > 1 ? "s fall" : " falls"} in that time`),
@@ -116,12 +147,19 @@ function seatCard(seat, { leader, period_s }) {
     card.append(html("p", "quiet", "Nothing is known of this seat. Its replica may serve until its lease ends."));
     return card;
   }
+  const observed = (value, unit, alarm, digits = 1) =>
+    html("span", raises(seat, alarm) ? "badge bad" : "", value === null ? UNKNOWN : number(value, digits) + unit);
   const facts = {
     Variant: seat.variant,
+    Release: seat.releases.replaceAll(",", ", "),
     Host: seat.host,
     Incarnation: number(seat.incarnation),
     Doors: seat.doors_wanted > 0 ? `${seat.doors_serving} of ${seat.doors_wanted} serving` : "in the replica",
     History: `${size(seat.history_bytes)}, ${seat.history_complete ? "complete" : "filling"}`,
+    "Disk sync": observed(seat.sync_ms, " ms", "disk_slow"),
+    "Replica's delay": observed(seat.delay_ms, " ms", "replica_starved"),
+    "Blocks behind": observed(seat.blocks_behind, "", "replica_lagging"),
+    "Packet loss": observed(seat.packet_loss && 100 * seat.packet_loss, "%", "link_lossy", 2),
   };
   card.append(
     html("dl", "", ...Object.entries(facts).flatMap(([name, value]) => [html("dt", "", name), html("dd", "", value)])),
@@ -207,15 +245,33 @@ function stageTable({seats}) {
   const names = ['', ...Object.keys(traced[0].stages_ms), 'all'];
   return [
     html('tr', '', ...names.map((name) => html('th', '', name.replace('_', ' ')))),
-    ...traced.map((seat) => stageRow(`Seat ${seat.seat}`, seat.stages_ms)),
+    ...traced.map((seat) => stageRow(`Through seat ${seat.seat}`, seat.stages_ms)),
     ...traced.filter((seat) => seat.slowest_stages_ms)
-        .map((seat) => stageRow(`Seat ${seat.seat}, slowest of each 100`, seat.slowest_stages_ms)),
+        .map((seat) => stageRow(`Through seat ${seat.seat}, slowest of each 100`, seat.slowest_stages_ms)),
   ];
 }
 
-function troubles({ seats, evidence }) {
-  const alarms = seats.flatMap(({ seat, alarms }) => alarms.map(({ name, detail }) =>
-    html("li", "", badge("alarm", `Seat ${seat}`), html("span", "", html("b", "", name), ` ${detail}`))));
+function clearing({ ledger, entry_rates }) {
+  if (!ledger) return [html("li", "quiet", "Too few seats answer.")];
+  const fact = (name, value) => html("li", "", html("span", "quiet", `${name} `), html("b", "", value));
+  const kinds = Object.entries(entry_rates).filter(([, rate]) => rate > 0).sort(([, a], [, b]) => b - a);
+  return [
+    fact("Version", number(ledger.version)),
+    fact("Open window", number(ledger.open_window)),
+    fact("Closed and unsettled", number(ledger.unsettled_windows)),
+    fact("Suspended members", `${number(ledger.suspended_members)} of ${number(ledger.members)}`),
+    fact("Open holds", number(ledger.open_holds)),
+    fact("Entries a second", kinds.map(([kind, rate]) => `${kind.replace("_", " ")} ${number(rate)}`).join(", ") || UNKNOWN),
+  ];
+}
+
+function troubles({ seats, evidence, alarms: ofMembers }) {
+  const row = (who, { name, detail }) =>
+    html("li", "", badge("alarm", who), html("span", "", html("b", "", name), ` ${detail}`));
+  const alarms = [
+    ...ofMembers.map((alarm) => row(`Member ${alarm.member}`, alarm)),
+    ...seats.flatMap(({ seat, alarms }) => alarms.map((alarm) => row(`Seat ${seat}`, alarm))),
+  ];
   const proofs = evidence.map(({ seat, incarnation, height, blocks }) => {
     const isReplaced = seats[seat].incarnation > incarnation;
     const [first, second] = blocks.map((block) => html("code", "", block.slice(0, 10)));
@@ -247,6 +303,7 @@ function draw(state) {
   drawChart("rate", "rate", recent(state), { hasSymbols: true });
   drawChart("p99", "p99_ms", recent(state), { hasTimes: true });
   show('stages', stageTable(state));
+  show("ledger", clearing(state));
   show("alarms", troubles(state));
   show("events", happenings(state));
 }

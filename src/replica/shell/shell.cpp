@@ -1,5 +1,7 @@
 #include "replica/shell/shell.hpp"
 
+#include "consensus/clock_slots.hpp"
+#include "os/threads.hpp"
 #include "replica/staff.hpp"
 #include "storage/first_disk.hpp"
 
@@ -21,6 +23,8 @@ ReplicaShell::ReplicaShell(int argc, char** argv, std::size_t cores_per_door_thr
     limits.accepts = [&cluster, &own = identity.lease](const PublicKey& key, ByteView hello) {
       return is_staff(cluster, own, key, hello);
     };
+  } else {
+    limits.slot = ClockSlots(cluster).length();
   }
   auto door = DoorServer::open(process_->loop(), identity.lease.terms.addresses.door, identity.key, limits);
   if (!door) process_->loop().halt(door.error());
@@ -29,6 +33,7 @@ ReplicaShell::ReplicaShell(int argc, char** argv, std::size_t cores_per_door_thr
 
 void ReplicaShell::run(Replica& replica, PeerLogic& peer_logic, CallerLogic& caller_logic,
                        const std::function<ReplicaReport()>& report) {
+  take_short_turns();
   process_->mesh().start(peer_logic);
   witnesses_.start(replica.witnesses());
   door_->start(caller_logic, [&](const PublicKey& key) { return replica.member_of(key); });

@@ -17,9 +17,14 @@ void WitnessDialler::dial(std::size_t index, const WitnessContact& contact, cons
   const Credentials credentials{
       .key = key_, .hello = encode(hello), .accepts = is_witness, .callee = WitnessWith{contact.key}};
   WitnessLink::Handlers handlers{
-      .on_message = [this, index](const FromWitness& message) { logic_->on_message(index, message); },
+      .on_up = [this, index](const PublicKey& /*key*/) { links_.at(index) = std::move(dials_.at(index)); },
+      .on_message =
+          [this, index](const FromWitness& message) {
+            dials_.at(index).reset();
+            logic_->on_message(index, message);
+          },
       .on_down = [this, index](const Error& /*reason*/) { logic_->on_down(index); }};
-  links_.at(index) = std::make_unique<WitnessLink>(loop_, handshaker_, contact.address, credentials,
+  dials_.at(index) = std::make_unique<WitnessLink>(loop_, handshaker_, contact.address, credentials,
                                                    witness_limits, std::move(handlers));
 }
 

@@ -25,6 +25,8 @@ class WitnessDialler final : public WitnessLinks {
   Witnesses* logic_ = nullptr;
   Handshaker handshaker_{1, Priority::normal};
   std::array<std::unique_ptr<WitnessLink>, WitnessLimits::max_witnesses> links_;
+  // Each takes its link's place once it is up. A message on the old link cancels it.
+  std::array<std::unique_ptr<WitnessLink>, WitnessLimits::max_witnesses> dials_;
 };
 
 }  // namespace keelhold

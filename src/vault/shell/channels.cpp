@@ -7,9 +7,6 @@
 namespace keelhold {
 namespace {
 
-// The largest segment has 256 MiB of entries.
-constexpr u64 max_object_bytes = 512 * mib;
-constexpr u64 max_answer_bytes = 16 * kib;
 // A page's roots, a path, and a header with its leases.
 constexpr u64 max_proof_bytes = 1 * mib;
 // Memory is taken only for bytes that have come.
@@ -20,15 +17,6 @@ struct WriteRequest {
   ObjectName name;
   u32 length = 0;
 };
-
-Expected<> send_all(const Descriptor& lane, ByteView bytes) {
-  while (!bytes.empty()) {
-    const ssize_t count = ::send(lane.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    if (count < 0 && errno != EINTR) return system_failure("cannot write to a lane");
-    bytes = bytes.subspan(static_cast<std::size_t>(std::max<ssize_t>(count, 0)));
-  }
-  return {};
-}
 
 Expected<Bytes> receive(const Descriptor& lane, u64 size) {
   Bytes bytes;
@@ -42,23 +30,15 @@ Expected<Bytes> receive(const Descriptor& lane, u64 size) {
   return bytes;
 }
 
-// As encode() writes Bytes.
-Expected<Bytes> receive_counted(const Descriptor& lane, u64 max_bytes) {
-  const auto size = receive(lane, sizeof(u32)).and_then(decode<u32>);
-  KEELHOLD_TRY(size);
-  if (*size > max_bytes) return failure("a message of {} bytes is too long", *size);
-  return receive(lane, *size);
-}
-
 Expected<> answer_offer(const Descriptor& lane, TreeShape shape,
-                        const std::function<OfferResult(const Offer&)>& admit) {
+                        const std::function<OfferResult(const AnyOffer&)>& admit) {
   const auto offer =
       receive_counted(lane, shape.segment_entries() * max_entry_bytes + max_proof_bytes)
           .and_then([](ByteView bytes) {
             // Not the usual multiple of its size, which may be large.
             codec::Reader reader(bytes, bytes.size() + max_proof_bytes);
-            Offer read;
-            return reader.read(read) ? Expected<Offer>(std::move(read)) : failure("an offer is malformed");
+            AnyOffer read;
+            return reader.read(read) ? Expected<AnyOffer>(std::move(read)) : failure("an offer is malformed");
           });
   KEELHOLD_TRY(offer);
   return send_all(lane, encode(encode(admit(*offer))));
@@ -79,6 +59,22 @@ Expected<> answer_write(const Descriptor& lane, StoreWriter& writer, WriteRights
 
 }  // namespace
 
+Expected<> send_all(const Descriptor& lane, ByteView bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = ::send(lane.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (count < 0 && errno != EINTR) return system_failure("cannot write to a lane");
+    bytes = bytes.subspan(static_cast<std::size_t>(std::max<ssize_t>(count, 0)));
+  }
+  return {};
+}
+
+Expected<Bytes> receive_counted(const Descriptor& lane, u64 max_bytes) {
+  const auto size = receive(lane, sizeof(u32)).and_then(decode<u32>);
+  KEELHOLD_TRY(size);
+  if (*size > max_bytes) return failure("a message of {} bytes is too long", *size);
+  return receive(lane, *size);
+}
+
 std::vector<Descriptor> inherited_lanes(int skipped, int count) {
   std::vector<Descriptor> lanes;
   lanes.reserve(static_cast<std::size_t>(count));
@@ -86,7 +82,7 @@ std::vector<Descriptor> inherited_lanes(int skipped, int count) {
   return lanes;
 }
 
-Expected<Bytes> CallLanes::call(std::initializer_list<ByteView> parts) {
+Expected<Bytes> CallLanes::call(std::initializer_list<ByteView> parts, u64 max_answer_bytes) {
   std::unique_lock lock(mutex_);
   freed_.wait(lock, [this] { return !free_.empty(); });
   Descriptor lane = std::move(free_.back());
@@ -112,7 +108,7 @@ WriteResult RemoteWriter::create(const ObjectName& name, ByteView bytes) {
   return result ? *result : WriteResult{WriteResult::Status::failed, result.error().message};
 }
 
-OfferResult RemoteIntake::offer(const Offer& offer) {
+OfferResult RemoteIntake::call(const AnyOffer& offer) {
   const Bytes bytes = encode(offer);
   const auto result =
       to_checker_.call({encode(static_cast<u32>(bytes.size())), bytes}).and_then(decode<OfferResult>);
@@ -120,7 +116,7 @@ OfferResult RemoteIntake::offer(const Offer& offer) {
 }
 
 Error serve_offers(const Descriptor& lane, TreeShape shape,
-                   const std::function<OfferResult(const Offer&)>& admit) {
+                   const std::function<OfferResult(const AnyOffer&)>& admit) {
   while (true) {
     if (const Expected<> answered = answer_offer(lane, shape, admit); !answered) return answered.error();
   }

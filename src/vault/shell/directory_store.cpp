@@ -58,6 +58,15 @@ class Reader final : public StoreReader {
     return {};
   }
 
+  Expected<std::vector<ObjectId>> list_folder(ObjectKind kind, u8 level, u64 folder) override {
+    std::vector<ObjectId> found;
+    KEELHOLD_TRY(walk(folder_key(kind, level, folder), 0, "", [&](const ObjectName& name) {
+      found.push_back(name.id);
+      return true;
+    }));
+    return found;
+  }
+
  private:
   // Visits the objects that lie `depth` folders down, and whose files begin with `stem`. False once `visit`
   // has said so. Links are not followed.

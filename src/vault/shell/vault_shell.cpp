@@ -1,6 +1,6 @@
 #include "vault/shell/vault_shell.hpp"
 
-#include "vault/shell/directory_store.hpp"
+#include "vault/shell/bucket_lanes.hpp"
 
 namespace keelhold {
 namespace {
@@ -13,7 +13,8 @@ std::function<void(const Error&)> halt_without(const char* other, LogicLoop& loo
 }  // namespace
 
 VaultShell::VaultShell(LeasedProcess& process, PeerLinks& peers)
-    : store_(directory_reader(process.directory())),
+    : store_(inherited_reader(process.directory(), offer_lanes + 1,
+                              halt_without("the bucket's process", process.loop()))),
       to_checker_(inherited_lanes(0, offer_lanes), halt_without("the checker", process.loop())),
       to_writer_(inherited_lanes(offer_lanes, 1), halt_without("the writer", process.loop())),
       intake_(to_checker_, to_writer_),

@@ -11,6 +11,7 @@ constexpr Duration look_beat = 100ms;
 
 WardenStatus full_status(const Warden& warden, Time now) {
   WardenStatus status = warden.status();
+  status.release = this_release();
   if (const auto source = flood_source(now)) add_flood_alarm(status.alarms, *source, "the warden");
   return status;
 }

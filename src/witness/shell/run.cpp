@@ -12,6 +12,7 @@
 #include "os/logic_loop.hpp"
 #include "os/process_lock.hpp"
 #include "os/seal.hpp"
+#include "os/threads.hpp"
 #include "witness/witness.hpp"
 
 namespace keelhold {
@@ -114,7 +115,7 @@ Expected<> run_witness(const WitnessConfig& config) {
   const Expected<std::unique_ptr<Listener>> listener = Listener::open(
       loop, handshaker, config.listen,
       {.key = *key, .accepts = is_replica, .callee = WitnessWith{key->public_key()}}, [&](Session session) {
-        const u32 source = session.peer_address.ip;
+        const IpAddress source = session.peer_address.ip;
         if (connections.accept(**witness, std::move(session))) (*listener)->reserve_room_for(source);
       });
   KEELHOLD_TRY(listener);
@@ -123,6 +124,7 @@ Expected<> run_witness(const WitnessConfig& config) {
   ControlChannel<std::monostate, WitnessReport> agent(
       loop, Descriptor(STDIN_FILENO), Descriptor(STDOUT_FILENO), [](std::monostate /*nothing*/) {},
       [&](const Error& /*reason*/) { loop.exit(0, "exiting: its agent is gone"); });
+  take_short_turns();
   Time next_report;
   loop.run([&] {
     runtime.run_jobs();

@@ -6,7 +6,7 @@ from dataclasses import asdict
 
 from .load import Load
 from .processes import Process, families, paused, processes_in
-from .programs import check_records, from_json, keelhold
+from .programs import KEELHOLD, check_records, from_json, keelhold, run
 from .trace import Row, Shape, mixed_rows
 from .waiting import PATIENCE_S, wait_until
 
@@ -24,6 +24,7 @@ class Cluster:
         self._flags = {**asdict(shape), "replicas": replicas, **flags}
         self._loads = []
         self._by_hand = home / "by-hand.record"
+        self._keys_sent = set()
 
     def run(self, command, *arguments, **options):
         """keelhold COMMAND --dir D ARGUMENTS; pass check=False if it may fail."""
@@ -121,8 +122,11 @@ class Cluster:
         done_us = time.monotonic_ns() // 1000 if "position" in said else ""
         if not self._by_hand.exists():
             self._by_hand.write_text(f"{self.shape.header()} first_position=0\n")
-        row = [sent_us, sent_us, done_us, said["gateway"], "resend" if "--id" in flags else "transfer",
-               str(said["id"]).split("-")[0], debit, credit, amount, said["outcome"], said.get("position", ""), ""]
+        name = str(flags[flags.index("--id") + 1] if "--id" in flags else said["id"])
+        is_resend = "--id" in flags and (name.isdigit() or name in self._keys_sent)
+        self._keys_sent.add(name)
+        row = [sent_us, sent_us, done_us, said["gateway"], "resend" if is_resend else "transfer",
+               said["id"] if done_us else 0, debit, credit, amount, said["outcome"], said.get("position", ""), ""]
         with self._by_hand.open("a") as record:
             print(*row, sep=",", file=record)
         return said
@@ -147,7 +151,7 @@ class Cluster:
         with paused(self.seat_processes(*others[:self.f])):
             self.wait_for_progress()
 
-    def verify(self):
+    def verify(self, auditor=KEELHOLD):
         """The end of every test: no money made or lost, `audit` clean, and every record true to the journal."""
         accounts = range(self.shape.accounts)
         balances = self.ask([Row(0, self.shape.spare_gateway(a), "balance", a) for a in accounts])
@@ -155,7 +159,7 @@ class Cluster:
         if len({row.position for row in balances}) == 1:
             assert sum(int(row.value) for row in balances) == len(accounts) * self.shape.opening_balance
         journal = self.home / "journal"
-        self.run("audit", "--export", journal)
+        run(auditor, ["audit", "--dir", self.dir, "--export", journal], check=True)
         flags = [] if "history" in self._flags else ["--whole-journal"]
         check_records(journal, sorted(self.home.glob("*.record")), *flags)
 

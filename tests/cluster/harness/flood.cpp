@@ -36,7 +36,8 @@ Descriptor try_connect(const Address& to) {
   setsockopt(made.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &yes, sizeof yes);
   setsockopt(made.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
   const sockaddr_in source{.sin_family = AF_INET, .sin_addr = {htonl(source_ip)}};
-  const sockaddr_in target{.sin_family = AF_INET, .sin_port = htons(to.port), .sin_addr = {htonl(to.ip)}};
+  const sockaddr_in target{
+      .sin_family = AF_INET, .sin_port = htons(to.port), .sin_addr = {htonl(to.ip.v4())}};
   std::ignore = bind(made.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source);
   std::ignore = connect(made.get(), reinterpret_cast<const sockaddr*>(&target), sizeof target);
   int error = 0;
@@ -81,7 +82,7 @@ int run(const std::vector<std::string>& words) {
   std::vector<std::jthread> threads;
   for (const std::string& word : std::span(words).subspan(3)) {
     const Address target = parse_address(word).value();
-    KEELHOLD_ASSERT(target.ip >> 24 == IN_LOOPBACKNET);
+    KEELHOLD_ASSERT(target.ip.v4() >> 24 == IN_LOOPBACKNET);
     for (std::size_t count = 0; count < threads_per_port; ++count)
       threads.emplace_back([&, target] { flood(target, end, gap, dialler.output(), totals); });
   }

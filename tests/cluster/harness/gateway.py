@@ -5,13 +5,15 @@ import json
 import re
 import shutil
 import subprocess
+import time
+import uuid
 from typing import NamedTuple
 
 import jsonschema
 import yaml
 
 from .programs import KEELHOLD, ROOT
-from .waiting import PATIENCE_S
+from .waiting import PATIENCE_S, wait_until
 
 OPENAPI = yaml.safe_load((ROOT / "clients" / "openapi.yaml").read_text())
 
@@ -24,7 +26,9 @@ class Reply(NamedTuple):
 
 class HttpGateway:
     def __init__(self, directory, log, flags):
-        self._command = [KEELHOLD, "gateway", "--dir", directory, "--listen", "127.0.0.1:0", *map(str, flags)]
+        listen = [] if "--listen" in flags else ["--listen", "127.0.0.1:0"]
+        self._command = [KEELHOLD, "gateway", "--dir", directory, *listen, *map(str, flags)]
+        self.dir = directory
         self._log = log
         self.process = None
         self.tls = None
@@ -37,23 +41,30 @@ class HttpGateway:
         assert "serves at" in said, self._log.read_text()
         self.number = said.split()[1]
         self.url = said.split()[-1]
+        self.host = self.url.split("//")[1].split(":")[0]
         self.port = int(self.url.rsplit(":", 1)[1])
 
     def kill(self):
         self.process.kill()
-        self.process.communicate()
+        self.process.wait()
+        self.process.stdout.close()
 
     def stop(self):
         self.process.terminate()
         self.process.communicate()
         self.process = None
 
+    def restart_with(self, program):
+        self.stop()
+        self._command[0] = program
+        self.start()
+
     def send(self, method, target, body=None, headers=()):
         """Anything at all, unchecked. It names this gateway, unless `headers` name another, or None."""
         if self.tls:
-            connection = http.client.HTTPSConnection("127.0.0.1", self.port, timeout=PATIENCE_S, context=self.tls)
+            connection = http.client.HTTPSConnection(self.host, self.port, timeout=PATIENCE_S, context=self.tls)
         else:
-            connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=PATIENCE_S)
+            connection = http.client.HTTPConnection(self.host, self.port, timeout=PATIENCE_S)
         token = {"Authorization": f"Bearer {self.token}"} if self.token else {}
         fields = {"Keelhold-Gateway": self.number, **token, **dict(headers)}
         try:
@@ -80,21 +91,46 @@ class HttpGateway:
     def pay(self, key, debit, credit, amount, **more):
         return self.post("/v1/transfers", key, payment(debit, credit, amount, **more))
 
+    def insist(self, target, key, body, headers=()):
+        """Repeats a POST as the guide says. Returns the first reply that does not ask for that."""
+        return wait_until(f"{key} is answered", lambda: (reply := self.post(target, key, body, headers)).code not in (202, 503) and reply)
+
     def balance(self, account):
         return int(self.get(f"/v1/accounts/{account}/balance").body["balance"])
 
 
-def own_machine(cluster, name):
-    """A directory with the genesis file and gateway 0's key."""
+def own_machine(cluster, name, number=0):
+    """A directory with the genesis file and that gateway's key."""
     directory = cluster.home / name
     directory.mkdir()
     shutil.copy(cluster.dir / "genesis", directory)
-    (directory / "key").write_bytes((cluster.dir / "keys" / "gateways").read_bytes()[:32])
+    (directory / "key").write_bytes((cluster.dir / "keys" / "gateways").read_bytes()[32 * number:][:32])
     return directory
 
 
 def payment(debit, credit, amount, **more):
     return {"debit": str(debit), "credit": str(credit), "amount": str(amount), **more}
+
+
+def dated_key(seconds_ahead=0):
+    """A UUIDv7."""
+    date = f"{int((time.time() + seconds_ahead) * 1000):012x}"
+    return f"{date[:8]}-{date[8:]}-7{str(uuid.uuid4())[15:]}"
+
+
+def said(reply):
+    """Its `status`, or the kind of its problem."""
+    return reply.body["status"] if reply.code < 400 else reply.body["type"].removeprefix("urn:keelhold:problem:")
+
+
+def transfers_in(body):
+    return body.get("transfers", [body])
+
+
+def exported(cluster):
+    """The journal's payments, from a clean audit."""
+    cluster.run("audit", "--export", cluster.home / "export")
+    return [line.split(",") for line in (cluster.home / "export").read_text().splitlines()]
 
 
 def validate(value, schema):

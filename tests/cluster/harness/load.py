@@ -1,7 +1,6 @@
 """Runs of `keelhold bench`, each recorded for the checker."""
 
 import json
-import struct
 import subprocess
 import threading
 import time
@@ -43,6 +42,8 @@ class Load:
                     trace.flush()
                     if self._ending.wait(early_s + 0.02):
                         return
+                elif self._ending.is_set() and row.at_us / 1e6 > LOOKAHEAD_S:
+                    return  # a heavy load fills the pipe, and so is never early
                 trace.write(row.line())
 
     def processes(self):
@@ -79,14 +80,6 @@ class Load:
                 process.kill()
         self._bench.wait()
         self._bench.stdout.close()
-
-
-def reference_of(row):
-    """What bench gave the transfer as its reference, which a record leaves out. See bench/driver.cpp."""
-    word = 1 << 64
-    mixed = (row.id ^ row.gateway << 40) * 0x9E3779B97F4A7C15 % word
-    rotated = (mixed << 29 | mixed >> 35) % word
-    return struct.pack("=QQ", mixed, rotated * 0xBF58476D1CE4E5B9 % word).hex()
 
 
 def _parse(line):

@@ -46,14 +46,15 @@ class People:
 class Machines:
     """One for each warden and each host of four seats. `parts` are their homes, as in a cluster's directory."""
 
-    def __init__(self, home, request):
+    def __init__(self, home, request, form=None):
+        """`form` makes an address of a machine's number."""
         self.home, self._request, self.running = home, request, {}
         self.parts, self.plan = [], []
         block = f"127.{random.SystemRandom().randint(1, 254)}.{random.SystemRandom().randint(0, 255)}"
         for seat in range(4):
             parts = [f"wardens/seat{seat}"] + [f"hosts/seat{seat}-{host}" for host in HOSTS]
             keys = [make_key(self.dir(part) / part / ("key" if "hosts" in part else "key.new")) for part in parts]
-            addresses = [f"{block}.{10 * seat + index + 1}:9000" for index in range(len(parts))]
+            addresses = [(form or block + ".{}:9000").format(10 * seat + index + 1) for index in range(len(parts))]
             self.parts += parts
             self.plan += ["[[seat]]", f"warden = '{addresses[0]}'", f"warden_key = '{keys[0]}'",
                           f"replica_hosts = {addresses[1:4]}", f"replica_host_keys = {keys[1:4]}",

@@ -6,6 +6,17 @@ from contextlib import suppress
 
 from .waiting import wait_until
 
+STORE_ALARMS = {"store_full", "store_failing", "store_incomplete", "segment_damaged", "history_lost"}
+
+
+def alarmed(cluster, *names):
+    return {seat["seat"] for seat in cluster.seats() if {alarm["name"] for alarm in seat["alarms"]} & set(names)}
+
+
+def has_raised(cluster, seat, name):
+    """By the log, since an alarm may end between two looks at `status`."""
+    return f'"alarm":"{name}"' in cluster.log(seat)
+
 
 def store_of(cluster, seat):
     return cluster.dir / "stores" / f"seat{seat}"
@@ -20,7 +31,8 @@ def vault_of(cluster, seat):
 
 
 def files_in(store):
-    return sorted(file for file in store.glob("*/*/*/*/*") if file.is_file())
+    """The journal's. Each seat stores checkpoints of its own."""
+    return sorted(file for kind in ("segment", "page", "index") for file in store.glob(f"{kind}/*/*/*/*") if file.is_file())
 
 
 def objects_in(store):

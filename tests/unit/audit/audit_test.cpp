@@ -4,8 +4,9 @@
 
 #include <sstream>
 
-#include "ledger/ledger.hpp"
-#include "unit/ledger/random_orders.hpp"
+#include "audit/any_entry.hpp"
+#include "fakes/test_cluster.hpp"
+#include "ledger/random_commands.hpp"
 
 namespace keelhold {
 namespace {
@@ -15,10 +16,10 @@ using testing::HasSubstr;
 // A real ledger that is kept busy while it is audited. More than f of its seats may be in league, so it can
 // attest whatever `journal` has been changed to.
 struct BusyCluster final : AuditSource {
-  explicit BusyCluster(u64 seed = 1) : traffic(seed, world.cluster().genesis().opening) { work(400); }
+  explicit BusyCluster(u64 seed = 1) : traffic(test, seed) { work(400); }
 
   Expected<AuditReport> run_audit(const EntryObserver& observer = {}) {
-    return audit(world.cluster(), *this, observer);
+    return audit(world.cluster(), *this, observer, options);
   }
 
   std::string complaint() {
@@ -26,17 +27,27 @@ struct BusyCluster final : AuditSource {
     return report ? "none" : report.error().message;
   }
 
-  JournalEntry& first(EntryKind kind, Outcome outcome, Position from = 0) {
-    while (journal.at(from).kind != kind || journal[from].outcome != outcome) ++from;
-    return journal[from];
+  // Changes the first such entry.
+  void forge(EntryType type, Verdict verdict, const std::function<void(Entry&)>& change) {
+    Position position = 1;
+    while (test.entry(position).type() != type || test.entry(position).verdict != verdict) ++position;
+    Entry entry = test.entry(position);
+    change(entry);
+    journal.at(position) = encode_entry(entry);
+  }
+
+  // No rule looks at the references of transfers.
+  void change_a_reference(Position from) {
+    while (test.entry(from).type() != EntryType::transfer) --from;
+    journal.at(from).at(EntryHead::encoded_bytes - 1) ^= 1;
   }
 
   Expected<BlockHeader> newest_header() override {
     work(2);
     MerkleTree tree;
-    for (const JournalEntry& entry : journal) tree.append(digest_of(entry));
-    return BlockHeader{.journal_size = journal.size(),
-                       .journal_root = attests_changes ? tree.root() : ledger.journal().root()};
+    for (const Bytes& entry : attests_changes ? journal : test.journal()) tree.append(entry_leaf(entry));
+    money_at[tree.size()] = test.state().counters().money;
+    return BlockHeader{.journal_size = tree.size(), .journal_root = tree.root()};
   }
 
   Expected<> read_journal(Position start, const BlockHeader& header, const TakeSlice& take) override {
@@ -46,22 +57,24 @@ struct BusyCluster final : AuditSource {
     for (; start < end; start += width) {
       HashedSlice slice;
       for (Position position = start; position < std::min<u64>(start + width, end); ++position) {
-        append_encoded(slice.entries, journal[position]);
+        std::ranges::copy(journal[position], std::back_inserter(slice.entries));
       }
-      slice.root = root_of_run(slice.entries);
+      slice.root = root_of_run(split_entries(slice.entries));
       KEELHOLD_TRY(take(slice));
     }
     return {};
   }
 
-  Expected<std::vector<OperationResult>> read_accounts(const std::vector<Reads>& orders) override {
+  Expected<std::vector<Reading>> read_accounts(const std::vector<Reads>& orders) override {
     if (const auto refuse = std::exchange(refuse_once, nullptr)) return refuse(orders.at(0).gateway);
-    std::vector<OperationResult> results;
+    std::vector<Reading> results;
     for (const auto& [gateway, accounts] : orders) {
       work(3);
-      GatewayOrder order{.gateway = gateway, .key = *key_of(gateway)};
-      for (const AccountId account : accounts) order.operations.emplace_back(ReadAccount{account});
-      std::ranges::copy(ledger.execute(order, time), std::back_inserter(results));
+      CommandBody body;
+      for (const AccountId account : accounts) body.reads.emplace_back(ReadBalance{account});
+      const GatewayResult result = test.execute(test.command_of(gateway, body));
+      if (result.disposition != Disposition::executed) return failure("not admitted");
+      for (const ReadResult& read : result.reads) results.push_back({result.position, read});
     }
     if (after_reads) after_reads(results);
     return results;
@@ -69,48 +82,47 @@ struct BusyCluster final : AuditSource {
 
   std::optional<PublicKey> key_of(GatewayId gateway) override {
     if (!has_every_key && gateway > 0) return std::nullopt;
-    return fakes::TestCluster::gateway_key(gateway).public_key();
+    return test.state().books()[gateway].key;
+  }
+
+  // Ends the traffic, and leaves each member with a gateway.
+  void quieten() {
+    is_quiet = true;
+    for (const MemberRow& member : std::vector(test.state().members()))
+      test.numbered(AdmitGateway{static_cast<GatewayId>(test.state().books().size()), member.id, {1}});
+    work(0);
   }
 
   void work(int steps) {
-    for (int step = 0; step < steps; ++step) {
-      time += 1ms;
-      ledger.execute(traffic.from_gateway(), time);
-      if (step % 4 == 3) ledger.execute(traffic.from_operators(), time);
-    }
-    for (const SealedSegment& segment : ledger.journal().take_sealed()) {
-      history.insert(history.end(), segment.entries->begin(), segment.entries->end());
-    }
-    Bytes all = history;
-    std::ranges::copy(ledger.journal().tail_entries(), std::back_inserter(all));
-    codec::Reader reader(ByteView(all).subspan(journal.size() * JournalEntry::encoded_bytes));
-    for (JournalEntry entry; reader.read(entry);) journal.push_back(entry);
+    for (int step = 0; step < steps && !is_quiet; ++step) traffic.step();
+    journal.insert(journal.end(), test.journal().begin() + std::ssize(journal), test.journal().end());
   }
 
   fakes::TestCluster world;
-  Ledger ledger = Ledger::open(world.cluster(), world.gateway_keys());
-  RandomOrders traffic;
-  Bytes history;
-  Time time;
+  fakes::TestLedger test{{.opening = world.cluster().genesis().opening}};
+  fakes::RandomCommands traffic;
+  AuditOptions options;
+  std::map<u64, Amount> money_at;  // by the journal's size
 
-  std::vector<JournalEntry> journal;
+  std::vector<Bytes> journal;
   bool attests_changes = true;
   bool has_every_key = true;
-  std::function<void(std::vector<OperationResult>&)> after_reads;
-  std::function<Expected<std::vector<OperationResult>>(GatewayId)> refuse_once;
+  bool is_quiet = false;
+  std::function<void(std::vector<Reading>&)> after_reads;
+  std::function<Expected<std::vector<Reading>>(GatewayId)> refuse_once;
 };
 
 TEST(Audit, PassesEveryHonestLedgerAndSeesEachEntryOnce) {
   u64 compared = 0;
   for (u64 seed = 0; seed < 50; ++seed) {
     BusyCluster cluster(seed);
-    std::vector<JournalEntry> seen;
-    const auto report = cluster.run_audit([&](Position position, const JournalEntry& entry) {
+    std::vector<Bytes> seen;
+    const auto report = cluster.run_audit([&](Position position, const Entry& entry, ByteView /*bytes*/) {
       EXPECT_EQ(position, seen.size());
-      seen.push_back(entry);
+      seen.push_back(encode_entry(entry));
     });
     ASSERT_TRUE(report) << "seed " << seed << ": " << report.error().message;
-    EXPECT_EQ(report->money, cluster.ledger.accounts().money());
+    EXPECT_EQ(report->money, cluster.money_at.at(report->header.journal_size));
     cluster.journal.resize(report->header.journal_size);
     EXPECT_EQ(seen, cluster.journal);
     compared += report->accounts_compared;
@@ -123,7 +135,7 @@ TEST(Audit, HoldsARecoveredJournalToTheRootInItsGenesisFile) {
   for (const u64 size : {5, 16, 37}) {
     MerkleTree tree;
     for (Position position = 0; position < size; ++position)
-      tree.append(digest_of(cluster.journal.at(position)));
+      tree.append(entry_leaf(cluster.journal.at(position)));
     Genesis genesis = cluster.world.cluster().genesis();
     const auto passes = [&] { return audit(Cluster::from(genesis).value(), cluster, {}).has_value(); };
     genesis.descent = Descent{.journal_size = size, .journal_root = tree.root()};
@@ -136,15 +148,15 @@ TEST(Audit, HoldsARecoveredJournalToTheRootInItsGenesisFile) {
 }
 
 TEST(Audit, ChecksACopyToItsLastByte) {
-  for (const std::size_t size : {5, 16, 37}) {
+  for (const std::size_t size : {5, 16, 37, 300}) {
     const auto passes = [&](const std::function<void(Bytes&)>& change) {
       BusyCluster cluster;
       Bytes entries;
       for (Position position = 0; position < size; ++position)
-        append_encoded(entries, cluster.journal.at(position));
+        std::ranges::copy(cluster.journal.at(position), std::back_inserter(entries));
       change(entries);
       std::istringstream copy(std::string(entries.begin(), entries.end()));
-      return audit(cluster.world.cluster(), cluster, {}, &copy).has_value();
+      return audit(cluster.world.cluster(), cluster, {}, {.copy = &copy}).has_value();
     };
     EXPECT_TRUE(passes([](Bytes& /*as it is*/) {})) << size;
     EXPECT_FALSE(passes([](Bytes& entries) { entries.back() ^= 1; })) << size;
@@ -155,13 +167,10 @@ TEST(Audit, ChecksACopyToItsLastByte) {
 TEST(Audit, GoesOnIfAGatewayThatItReadsAsHasBeenRevoked) {
   for (const bool is_revoked : {false, true}) {
     BusyCluster cluster;
-    cluster.refuse_once = [&](GatewayId gateway) -> Expected<std::vector<OperationResult>> {
-      const auto orders = std::ranges::count_if(cluster.journal, [](const JournalEntry& entry) {
-        return entry.kind != EntryKind::transfer && entry.kind != EntryKind::void_ids;
-      });
+    cluster.quieten();
+    cluster.refuse_once = [&](GatewayId gateway) -> Expected<std::vector<AuditSource::Reading>> {
       if (is_revoked)
-        cluster.ledger.execute(OperatorOrder{static_cast<u64>(orders) + 1, RevokeGateway{gateway}},
-                               cluster.time);
+        cluster.test.stop(StopGateway{gateway, cluster.test.state().books()[gateway].admissions});
       return failure("no answer");
     };
     EXPECT_EQ(cluster.run_audit().has_value(), is_revoked);
@@ -170,6 +179,7 @@ TEST(Audit, GoesOnIfAGatewayThatItReadsAsHasBeenRevoked) {
 
 TEST(Audit, ComparesTheAccountsThatItHasKeysFor) {
   BusyCluster cluster;
+  cluster.quieten();
   const AuditReport all = cluster.run_audit().value();
   EXPECT_EQ(all.accounts_compared, all.accounts);
   cluster.has_every_key = false;
@@ -178,86 +188,110 @@ TEST(Audit, ComparesTheAccountsThatItHasKeysFor) {
 
 TEST(Audit, FailsWhicheverEntryDiffersFromTheAttestedJournal) {
   const u64 size = BusyCluster().journal.size();
-  for (Position back = 1; back <= size; back += 53) {
+  for (Position back = 1; back < size - 20; back += 53) {
     BusyCluster cluster;
     cluster.attests_changes = false;
-    cluster.journal[size - back].reference[15] ^= 1;
+    cluster.change_a_reference(size - back);
     EXPECT_THAT(cluster.complaint(), HasSubstr("do not hash to the root")) << back;
   }
 }
 
 struct Forgery {
-  EntryKind kind;
-  Outcome outcome;
-  std::function<void(JournalEntry&)> change;
+  EntryType type;
+  Verdict verdict;
+  std::function<void(Entry&)> change;
   std::string complaint;
 };
 
 TEST(Audit, FailsOnAWrongEntryEvenIfItIsAttested) {
-  using enum EntryKind;
-  using enum Outcome;
+  using enum EntryType;
+  using enum Verdict;
   const std::vector<Forgery> forgeries{
-      {transfer, insufficient_funds, [](auto& entry) { entry.outcome = ok; }, "should be insufficient_funds"},
-      {transfer, forbidden, [](auto& entry) { entry.outcome = ok; }, "should be forbidden"},
-      {transfer, invalid, [](auto& entry) { entry.outcome = ok; }, "should be invalid"},
-      {transfer, ok, [](auto& entry) { entry.outcome = insufficient_funds; }, "should be ok"},
-      {transfer, ok, [](auto& entry) { entry.previous_of_debit ^= 1; }, "back-pointer"},
-      {transfer, ok, [](auto& entry) { entry.previous_of_credit ^= 1; }, "back-pointer"},
-      {transfer, ok, [](auto& entry) { entry.time -= 1s; }, "its time"},
-      {transfer, ok, [](auto& entry) { entry.gateway = 99; }, "not admitted"},
-      {transfer, ok, [](auto& entry) { entry.id += u64{1} << 60; }, "window"},
-      {transfer, ok, [](auto& entry) { --entry.amount; }, "the journal gives balance"},
-      {void_ids, ok, [](auto& entry) { ++entry.id; }, "lowest undecided"},
-      {void_ids, ok, [](auto& entry) { entry.amount = ~u64{0}; }, "are undecided"},
-      {funding, ok, [](auto& entry) { ++entry.amount; }, "the journal gives balance"},
-      {funding, ok, [](auto& entry) { --entry.id; }, "serial"},
-      {funding, invalid, [](auto& entry) { entry.outcome = ok; }, "should be invalid"},
-      {opening, ok, [](auto& entry) { --entry.credit; }, "next account"},
-      {admission, invalid, [](auto& entry) { entry.outcome = ok; }, "should be invalid"},
+      {transfer, insufficient_funds, [](auto& entry) { entry.verdict = ok; }, "should be insufficient_funds"},
+      {transfer, forbidden, [](auto& entry) { entry.verdict = ok; }, "should be forbidden"},
+      {transfer, invalid, [](auto& entry) { entry.verdict = ok; }, "should be invalid"},
+      {transfer, ok, [](auto& entry) { entry.verdict = insufficient_funds; },
+       "outcome is insufficient_funds"},
+      {transfer, ok, [](auto& entry) { entry.first.previous ^= 1; }, "back-pointer"},
+      {transfer, ok, [](auto& entry) { entry.second.previous ^= 1; }, "back-pointer"},
+      {transfer, ok, [](auto& entry) { ++entry.second.sequence; }, "sequence number"},
+      {transfer, ok, [](auto& entry) { entry.time = {}; }, "its time"},
+      {transfer, ok, [](auto& entry) { --entry.first.id; }, "its id is"},
+      {funding, ok, [](auto& entry) { --entry.first.id; }, "serial"},
+      {opening, ok, [](auto& entry) { --entry.credit; }, "accounts"},
   };
-  for (const auto& [kind, outcome, change, complaint] : forgeries) {
+  for (const auto& [type, verdict, change, complaint] : forgeries) {
     BusyCluster cluster;
-    change(cluster.first(kind, outcome, 1));
+    cluster.work(600);
+    cluster.forge(type, verdict, change);
     EXPECT_THAT(cluster.complaint(), HasSubstr(complaint));
   }
 }
 
-TEST(Audit, NoEntryVoidsMuchOfTheUpperHalfOfTheIds) {
-  constexpr TransferId half = TransferId{1} << 63;
-  constexpr u64 step = u64{1} << 22;
-  Replay replay(Opening{.accounts = 2, .gateways = 1, .institutions = 1});
-  EXPECT_TRUE(replay.apply({.kind = EntryKind::void_ids, .id = 1, .amount = half - 1}));
-  EXPECT_TRUE(replay.apply({.kind = EntryKind::void_ids, .id = half, .amount = step}));
-  EXPECT_FALSE(replay.apply({.kind = EntryKind::void_ids, .id = half + step, .amount = step + 1}));
-}
-
-TEST(Audit, TheOnlyStepBackInTimeIsAnOperatorsOrderToSetIt) {
-  const auto accepts = [](JournalEntry second) {
-    Replay replay(Opening{.accounts = 2, .gateways = 1, .institutions = 1});
-    EXPECT_TRUE(replay.apply({.kind = EntryKind::revocation, .id = 1, .time = Time(1000h)}));
-    second.id = 2;
-    second.time = Time(5us);
-    return replay.apply(second).has_value();
-  };
-  EXPECT_TRUE(accepts({.kind = EntryKind::set_time, .amount = 5}));
-  EXPECT_FALSE(accepts({.kind = EntryKind::set_time, .amount = 6}));
-  EXPECT_FALSE(accepts({.kind = EntryKind::set_time, .outcome = Outcome::invalid, .amount = ~u64{0}}));
-  EXPECT_FALSE(accepts({.kind = EntryKind::revocation}));
-}
-
-TEST(Audit, FailsIfAnIdHasTwoVerdicts) {
+TEST(Audit, FailsIfTheJournalIsSoundButTheBalancesAreOfAnother) {
   BusyCluster cluster;
-  JournalEntry again = cluster.first(EntryKind::transfer, Outcome::invalid);
-  JournalEntry& later = cluster.first(EntryKind::transfer, Outcome::invalid, 100);
-  again.time = later.time;
-  later = again;
-  EXPECT_THAT(cluster.complaint(), HasSubstr("decided before"));
+  cluster.quieten();
+  cluster.test.numbered(FundAccount{cluster.test.numbered(OpenAccounts{0, 1}).first_account, 5});
+  Entry smaller = cluster.test.last_entry();
+  --smaller.amount;
+  cluster.work(0);
+  cluster.journal.back() = encode_entry(smaller);
+  EXPECT_THAT(cluster.complaint(), HasSubstr("the journal gives balance 4"));
+}
+
+TEST(Audit, ResumesWhereItEndedAndSeesOnlyWhatIsNew) {
+  for (u64 seed = 0; seed < 5; ++seed) {
+    BusyCluster cluster(seed);
+    Bytes progress;
+    cluster.options.progress = &progress;
+    Position next = 0;
+    for (int run = 0; run < 30; ++run) {
+      const Position first = next;
+      const auto report =
+          cluster.run_audit([&](Position position, const auto&...) { EXPECT_EQ(position, next++); });
+      ASSERT_TRUE(report) << "seed " << seed << ": " << report.error().message;
+      EXPECT_EQ(report->resumed_at, first);
+      cluster.work(20);
+    }
+    cluster.quieten();
+    const ReplayTotals resumed = cluster.run_audit().value().totals;
+    cluster.options = {};
+    EXPECT_EQ(encode(resumed), encode(cluster.run_audit().value().totals));
+  }
+}
+
+TEST(Audit, DoesNotResumeOverARewrittenPastOrFromADamagedState) {
+  BusyCluster cluster;
+  cluster.quieten();
+  Bytes progress;
+  cluster.options.progress = &progress;
+  ASSERT_TRUE(cluster.run_audit());
+  const Bytes saved = progress;
+  cluster.change_a_reference(50);
+  EXPECT_THAT(cluster.complaint(), HasSubstr("do not hash to the root"));
+  EXPECT_EQ(progress, saved);
+  cluster.change_a_reference(50);
+  for (std::size_t index = 0; index < saved.size(); index += 97) {
+    progress[index] ^= 1;
+    EXPECT_THAT(cluster.complaint(), HasSubstr("damaged"));
+    progress.resize(index + 1);
+    EXPECT_THAT(cluster.complaint(), HasSubstr("damaged"));
+    progress = saved;
+  }
+  Genesis other = cluster.world.cluster().genesis();
+  other.salt[0] ^= 1;
+  EXPECT_FALSE(audit(Cluster::from(other).value(), cluster, {}, cluster.options));
+  EXPECT_EQ(cluster.complaint(), "none");
 }
 
 TEST(Audit, FailsOnAWrongOrStaleRead) {
-  const std::vector<std::function<void(OperationResult&)>> lies{
-      [](auto& read) { ++read.value; }, [](auto& read) { ++read.newest_entry; },
-      [](auto& read) { read.position = 0; }, [](auto& read) { read.position += 1'000'000; }};
+  const std::vector<std::function<void(AuditSource::Reading&)>> lies{
+      [](auto& read) { ++std::get<BalanceReading>(read.result).balance; },
+      [](auto& read) { ++std::get<BalanceReading>(read.result).reserved; },
+      [](auto& read) { ++std::get<BalanceReading>(read.result).newest_entry; },
+      [](auto& read) { read.result = DeclinedRead{}; },
+      [](auto& read) { read.position = 0; },
+      [](auto& read) { read.position += 1'000'000; }};
   for (const auto& lie : lies) {
     BusyCluster cluster;
     cluster.after_reads = [&](auto& results) { lie(results.back()); };
@@ -267,9 +301,16 @@ TEST(Audit, FailsOnAWrongOrStaleRead) {
 
 TEST(Audit, FailsIfWhatItHasReplayedIsRewritten) {
   BusyCluster cluster;
-  Position replayed = 0;
-  cluster.after_reads = [&](auto& /*results*/) { cluster.journal[replayed].reference[15] ^= 1; };
-  EXPECT_FALSE(cluster.run_audit([&](Position position, const auto& /*entry*/) { replayed = position; }));
+  cluster.quieten();
+  // The change is in the slice that is still open, and is fetched again.
+  while (cluster.test.journal().size() % slice_entries(cluster.world.cluster()) != 1)
+    cluster.test.numbered(FundAccount{});
+  cluster.test.numbered(FundAccount{});
+  cluster.after_reads = [&](auto& /*results*/) {
+    cluster.journal.back().at(EntryHead::encoded_bytes - 1) ^= 1;
+    cluster.test.numbered(FundAccount{});
+  };
+  EXPECT_THAT(cluster.complaint(), HasSubstr("rewritten"));
 }
 
 }  // namespace

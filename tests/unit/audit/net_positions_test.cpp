@@ -7,11 +7,13 @@
 namespace keelhold {
 namespace {
 
-constexpr Opening opening{.accounts = 4, .gateways = 2, .institutions = 2, .balance = 100};
+Entry paid(MemberId payer, MemberId payee, Amount amount, Duration time = {}) {
+  return {.first_member = payer, .second_member = payee, .time = Time(time), .amount = amount};
+}
 
 // Entry n is made at second n.
-NetPositions sum_up(std::vector<JournalEntry> journal, JournalRange range = {}) {
-  NetPositions positions(opening, range);
+NetPositions sum_up(std::vector<Entry> journal, JournalRange range = {}) {
+  NetPositions positions(range);
   for (Position position = 0; position < journal.size(); ++position) {
     journal[position].time = Time(std::chrono::seconds(position));
     positions.add(position, journal[position]);
@@ -19,15 +21,15 @@ NetPositions sum_up(std::vector<JournalEntry> journal, JournalRange range = {}) 
   return positions;
 }
 
-std::vector<JournalEntry> a_day() {
-  return {{.kind = EntryKind::opening, .debit = 7, .credit = 4, .amount = 2},
-          {.debit = 0, .credit = 1, .amount = 10},
-          {.debit = 1, .credit = 5, .amount = 3},
-          {.outcome = Outcome::insufficient_funds, .debit = 0, .credit = 1, .amount = 500},
-          {.debit = 0, .credit = 2, .amount = 20},
-          {.kind = EntryKind::funding, .credit = 4, .amount = 40},
-          {.kind = EntryKind::void_ids, .amount = 1000},
-          {.debit = 3, .credit = 0, .amount = 1}};
+std::vector<Entry> a_day() {
+  return {{.first_member = 7, .amount = 2, .tail = tail::Opening{7}},
+          paid(0, 1, 10),
+          paid(1, 7, 3),
+          {.verdict = Verdict::insufficient_funds, .first_member = 0, .amount = 500},
+          paid(0, 0, 20),
+          {.first_member = 7, .first_is_payee = true, .amount = 40, .tail = tail::Funding{}},
+          {.first_member = 0, .amount = 1000, .tail = tail::VoidIds{}},
+          paid(1, 0, 1)};
 }
 
 TEST(NetPositions, CountOnlyMoneyThatCrossedBetweenInstitutions) {
@@ -38,7 +40,20 @@ TEST(NetPositions, CountOnlyMoneyThatCrossedBetweenInstitutions) {
   EXPECT_TRUE(flows.at(7).net() == 3 && flows.at(7).funded == 40);
 }
 
-TEST(NetPositions, KeepToTheRangeButKnowAccountsOpenedBeforeIt) {
+TEST(NetPositions, CountCapturesReturnsAndDefundingButNoHold) {
+  const auto flows = sum_up({{.first_member = 0, .second_member = 1, .amount = 1000, .tail = tail::Hold{}},
+                             {.first_member = 1,
+                              .second_member = 0,
+                              .first_is_payee = true,
+                              .amount = 100,
+                              .tail = tail::Capture{}},
+                             {.first_member = 1, .second_member = 0, .amount = 10, .tail = tail::Return{}},
+                             {.first_member = 0, .amount = 1, .tail = tail::Defunding{}}})
+                         .flows();
+  EXPECT_TRUE(flows.at(0).paid == 100 && flows.at(0).received == 10 && flows.at(0).funded == -1);
+}
+
+TEST(NetPositions, KeepToTheRange) {
   for (const JournalRange range :
        {JournalRange{Position{2}, Position{7}}, JournalRange{Time(2s), Time(7s)}}) {
     const NetPositions positions = sum_up(a_day(), range);
@@ -49,13 +64,13 @@ TEST(NetPositions, KeepToTheRangeButKnowAccountsOpenedBeforeIt) {
 }
 
 TEST(NetPositions, CountMisdatedEntriesAtTheTimeWhenThatWasPutRight) {
-  const std::vector<JournalEntry> journal{{.debit = 0, .credit = 1, .amount = 1, .time = Time(5s)},
-                                          {.debit = 0, .credit = 1, .amount = 10, .time = Time(25s)},
-                                          {.kind = EntryKind::set_time, .time = Time(15s)},
-                                          {.debit = 0, .credit = 1, .amount = 100, .time = Time(16s)},
-                                          {.debit = 0, .credit = 1, .amount = 1000, .time = Time(26s)}};
+  const std::vector<Entry> journal{paid(0, 1, 1, 5s),
+                                   paid(0, 1, 10, 25s),
+                                   {.time = Time(15s), .tail = tail::SetTime{}},
+                                   paid(0, 1, 100, 16s),
+                                   paid(0, 1, 1000, 26s)};
   const auto paid_in_ten_seconds_from = [&](Duration from) {
-    NetPositions positions(opening, {Time(from), Time(from + 10s)});
+    NetPositions positions({Time(from), Time(from + 10s)});
     for (Position position = 0; position < journal.size(); ++position)
       positions.add(position, journal[position]);
     return static_cast<u64>(positions.flows().at(0).paid);
@@ -68,28 +83,28 @@ TEST(NetPositions, CountMisdatedEntriesAtTheTimeWhenThatWasPutRight) {
 // The order is dated by the seats' clocks, which may be behind the auditor's, or be quoted late.
 TEST(NetPositions, NoRangeOfDatesIsClosedSinceTheTimeMayBeSetBack) {
   const JournalRange range{Time(0s), Time(10s)};
-  NetPositions positions(opening, range);
-  positions.add(0, {.debit = 0, .credit = 1, .amount = 1, .time = Time(5s)});
-  positions.add(1, {.debit = 0, .credit = 1, .amount = 10, .time = Time(1000h)});
+  NetPositions positions(range);
+  positions.add(0, paid(0, 1, 1, 5s));
+  positions.add(1, paid(0, 1, 10, 1000h));
   ASSERT_TRUE(positions.flows().at(0).paid == 1);
   const BlockHeader misdated{.time = Time(1000h), .journal_size = 2};
   EXPECT_FALSE(is_closed(range, misdated));
   EXPECT_TRUE(is_closed({Position{0}, Position{2}}, misdated));
   EXPECT_FALSE(is_closed({Position{0}, Position{3}}, misdated));
-  positions.add(2, {.kind = EntryKind::set_time, .time = Time(9s)});
+  positions.add(2, {.time = Time(9s), .tail = tail::SetTime{}});
   ASSERT_TRUE(positions.flows().at(0).paid == 11);
   // Even with every clock right, an order that is under way may be dated before the newest block.
   EXPECT_FALSE(is_closed(range, {.time = Time(12s), .journal_size = 3}));
   positions.add(3, {.time = Time(12s)});
-  positions.add(4, {.kind = EntryKind::set_time, .time = Time(9s)});
-  positions.add(5, {.debit = 0, .credit = 1, .amount = 100, .time = Time(9s)});
+  positions.add(4, {.time = Time(9s), .tail = tail::SetTime{}});
+  positions.add(5, paid(0, 1, 100, 9s));
   EXPECT_TRUE(positions.flows().at(0).paid == 111);
 }
 
 TEST(NetPositions, DoNotOverflow) {
-  std::vector<JournalEntry> journal;
-  for (AccountId turn = 0; turn < 8; ++turn) {
-    journal.push_back({.debit = turn % 2, .credit = 1 - turn % 2, .amount = limits::money});
+  std::vector<Entry> journal;
+  for (MemberId turn = 0; turn < 8; ++turn) {
+    journal.push_back(paid(turn % 2, 1 - turn % 2, limits::money));
   }
   EXPECT_TRUE(sum_up(journal).flows().at(0).paid == NetPositions::Sum{limits::money} * 4);
 }

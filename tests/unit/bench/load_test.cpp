@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include <ranges>
 
 #include "bench/answers.hpp"
@@ -37,6 +39,43 @@ TEST(Workload, OffersExactlyTheRateAsAValidUnevenTrace) {
   }
 }
 
+std::vector<Row> rows_of(const Load& load) {
+  Workload workload(opening, load, 1);
+  std::vector<Row> rows;
+  for (auto chunk = *workload.next_chunk(); !chunk.empty(); chunk = *workload.next_chunk())
+    rows.insert(rows.end(), chunk.begin(), chunk.end());
+  EXPECT_TRUE(std::ranges::is_sorted(rows, {}, &Row::at_us));
+  return rows;
+}
+
+Traffic traffic_named(std::string_view name) {
+  return *std::ranges::find(all_traffic, name, &Traffic::name);
+}
+
+TEST(Workload, AFewLargeGatewaysSendOverHalf) {
+  std::vector<u64> sent(opening.gateways);
+  for (const Row& row : rows_of({.rate = 10'000, .seconds = 1, .traffic = traffic_named("few-large")}))
+    ++sent[row.gateway];
+  std::ranges::sort(sent, std::greater{});
+  EXPECT_GT(std::reduce(sent.begin(), sent.begin() + 12), 5000U);
+}
+
+TEST(Workload, AWaveClimbsToTwiceTheRateAndFalls) {
+  std::array<double, 11> by_second{};
+  for (const Row& row : rows_of({.rate = 1000, .seconds = 10, .traffic = traffic_named("wave")}))
+    ++by_second.at(row.at_us / 1'000'000);
+  EXPECT_NEAR(by_second[0], 200, 5);
+  EXPECT_NEAR(by_second[4], 1800, 5);
+  EXPECT_NEAR(by_second[9], 200, 5);
+}
+
+TEST(Workload, APayoutComesOnTopFromOneMember) {
+  const std::vector<Row> rows = rows_of({.rate = 1000, .seconds = 2, .payout_rate = 50'000});
+  EXPECT_EQ(rows.size(), 102'000U);
+  EXPECT_GT(std::ranges::count(rows, 0U, [](const Row& row) { return row.gateway % opening.institutions; }),
+            100'000);
+}
+
 TEST(Histogram, APercentileIsNeverLowAndBarelyHigh) {
   for (u64 value = 0; value < u64{1} << 39; value += value / 7 + 1) {
     Histogram one;
@@ -51,10 +90,29 @@ TEST(Histogram, APercentileIsNeverLowAndBarelyHigh) {
   EXPECT_EQ(Histogram::bucket_of(~u64{0}), Histogram::buckets - 1);
 }
 
+TEST(Histogram, ASmallOneLosesNothingAsItGrows) {
+  SmallHistogram small;
+  Histogram plain;
+  for (u64 value = 1; value <= 3000; ++value) {
+    small.add_to_bucket(Histogram::bucket_of(value), value % 3);
+    plain.add_to_bucket(Histogram::bucket_of(value), value % 3);
+  }
+  EXPECT_EQ(small.whole().count(), plain.count());
+  for (const double share : {0.1, 0.5, 0.99})
+    EXPECT_EQ(small.whole().percentile(share), plain.percentile(share));
+}
+
 TEST(SentLog, FindsATransferOfAnyDepth) {
   SentLog log = SentLog::create(testing::TempDir(), 3).value();
   for (u64 sent = 0; sent < 3000; ++sent) ASSERT_TRUE(log.append(sent % 3, {.amount = sent}));
-  for (u64 sent = 0; sent < 3000; ++sent) ASSERT_EQ(log.at(sent % 3, sent / 3)->amount, sent);
+  for (u64 sent = 0; sent < 3000; ++sent) ASSERT_EQ(log.read(sent % 3, sent / 3, 1)->front().amount, sent);
+  for (const u64 index : {70, 999})
+    ASSERT_TRUE(log.replace(1, index, {.amount = 3 * index + 1, .id = index}));
+  const std::vector<Sent> call = log.read(1, 5, 995).value();
+  for (u64 index = 5; index < 1000; ++index) {
+    ASSERT_EQ(call[index - 5].amount, 3 * index + 1);
+    ASSERT_EQ(call[index - 5].id, index == 70 || index == 999 ? index : 0);
+  }
   EXPECT_EQ(log.size(2), 1000U);
 }
 
@@ -121,11 +179,13 @@ TEST(StageTable, TheSlowestTransfersShowWhereTheyWaited) {
 }
 
 TEST(Answers, WhatCannotBeRightIsCaught) {
-  const TransferReply right{{1, 4, 5, 10}, Fate::decided, Outcome::ok, 7};
-  EXPECT_TRUE(check(opening, 0, {7, 7}, right));
-  EXPECT_FALSE(check(opening, 1, {}, right)) << "another institution's account";
-  EXPECT_FALSE(check(opening, 0, {.journal_at_least = 8}, right));
-  EXPECT_FALSE(check(opening, 0, {.first_verdict = 6}, right));
+  const Row paid{.a = 4, .b = 5, .amount = 10};
+  const Decision right{1, 7, Verdict::ok};
+  EXPECT_TRUE(check(opening, paid, {7, 7}, right));
+  EXPECT_FALSE(check(opening, {.gateway = 1, .a = 4, .b = 5, .amount = 10}, {}, right))
+      << "another institution's account";
+  EXPECT_FALSE(check(opening, paid, {.journal_at_least = 8}, right));
+  EXPECT_FALSE(check(opening, paid, {.first_verdict = 6}, right));
   const Row read{.op = Op::balance, .a = 4};
   EXPECT_TRUE(check(opening, read, {7}, AccountReply{.position = 7}));
   EXPECT_FALSE(check(opening, read, {8}, AccountReply{.position = 7})) << "older than its own write";
@@ -135,11 +195,11 @@ TEST(Answers, AreRecordedInTheAgreedColumns) {
   const AccountReply read{.balance = 42, .lines = {{9}, {3}}};
   const AccountReply balance{.balance = 42};
   fmt::memory_buffer record;
-  append_line(record, {{1, 2, Op::transfer, 3, 4, 5}, 6, 7, 8, Outcome::insufficient_funds, 9});
+  append_line(record, {{1, 2, Op::transfer, 3, 4, 5}, 6, 7, 8, Verdict::insufficient_funds, 9});
   append_line(record, {{1, 2, Op::resend, 3, 4, 5}, 6, 7});
-  append_line(record, {{1, 2, Op::balance, 3}, 0, 7, 8, Outcome::ok, 10, &balance});
-  append_line(record, {{1, 2, Op::balance, 3}, 0, 7, 8, Outcome::forbidden, 10, &balance});
-  append_line(record, {{1, 2, Op::statement, 3, 2}, 0, 7, 8, Outcome::ok, 10, &read});
+  append_line(record, {{1, 2, Op::balance, 3}, 0, 7, 8, Verdict::ok, 10, &balance});
+  append_line(record, {{1, 2, Op::balance, 3}, 0, 7, 8, Verdict::forbidden, 10, &balance});
+  append_line(record, {{1, 2, Op::statement, 3, 2}, 0, 7, 8, Verdict::ok, 10, &read});
   EXPECT_EQ(fmt::to_string(record),
             "1,7,8,2,transfer,6,3,4,5,insufficient_funds,9,\n"
             "1,7,,2,resend,6,3,4,5,unknown,,\n"

@@ -46,7 +46,7 @@ TEST_F(TwoColluders, AWitnessThatHoldsARequestAndFeignsAStallYieldsToTheThirdDoo
       return true;
     };
   }
-  ASSERT_TRUE(gateway()->transfer(std::vector<Payment>(20, {0, 1, 1}), never, [](auto /*replies*/) {}));
+  ASSERT_TRUE(gateway().transfer(std::vector<Payment>(20, {0, 1, 1}), never, [](auto /*replies*/) {}));
   service.doors[colluders()[0]]->announce(DoorState::leaving);
   run_for(5ms);
   service.scheduler.after(5ms,
@@ -92,7 +92,7 @@ TEST_F(OneGateway, AFileGetsPastDoorsInMoreThanFSeatsThatForwardOnlyCanaries) {
     Manners& manners = service.manners[seat];
     manners.misread = [&manners](ToDoor& message) { manners.withholds = is_file(message); };
   }
-  EXPECT_EQ(pay_all(std::vector<Payment>(20, {0, 1, 1}), 2s).back().fate, Fate::decided);
+  EXPECT_EQ(pay_all(std::vector<Payment>(20, {0, 1, 1}), 2s).back().status, PayStatus::decided);
 }
 
 // Nobody is hostile, but it looks the same: a busy door serves small requests first.

@@ -92,7 +92,7 @@ class Fleet {
       const Payment payment{id % 2, 2, 1};
       ++waiting_;
       EXPECT_TRUE(
-          gateways_[id]->transfer({&payment, 1}, never, [this, id, due = service.scheduler.now()](auto) {
+          gateways_[id].transfer({&payment, 1}, never, [this, id, due = service.scheduler.now()](auto) {
             --waiting_;
             waits_[id].push_back(service.scheduler.now() - std::max(due, since_));
           }));
@@ -111,9 +111,7 @@ class Fleet {
 // Calls `act` before the door handles a request, with whether that is a canary.
 void on_request(Manners& manners, std::function<void(bool)> act) {
   manners.misread = [act = std::move(act)](ToDoor& message) {
-    if (const auto* submit = std::get_if<Submit>(&message))
-      act(!std::holds_alternative<Transfer>(
-          std::get<GatewayRequest>(submit->request).order.operations.back()));
+    if (const auto* submit = std::get_if<Submit>(&message)) act(body_of(*submit).calls.empty());
   };
 }
 

@@ -284,7 +284,7 @@ class ManyGateways : public testing::Test {
       const Time due = service.scheduler.now();
       ++offered;
       ++waiting;
-      EXPECT_TRUE(gateways[id]->transfer({&payment, 1}, never, [this, due](auto /*replies*/) {
+      EXPECT_TRUE(gateways[id].transfer({&payment, 1}, never, [this, due](auto /*replies*/) {
         --waiting;
         waits.push_back(service.scheduler.now() - due);
       }));

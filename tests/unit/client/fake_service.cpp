@@ -1,8 +1,21 @@
 #include "unit/client/fake_service.hpp"
 
 #include "base/overloaded.hpp"
+#include "ledger/format1_state.hpp"
 
 namespace keelhold::fakes {
+
+CommandBody body_of(const ToDoor& message) {
+  const auto* submit = std::get_if<Submit>(&message);
+  const auto* request = submit != nullptr ? std::get_if<GatewayRequest>(&submit->request) : nullptr;
+  return request != nullptr ? decode<CommandBody>(request->command.body).value() : CommandBody{};
+}
+
+void falsify(Answer& answer, Amount more) {
+  auto& result = std::get<GatewayResult>(answer.result.body);
+  auto* read = result.reads.empty() ? nullptr : std::get_if<BalanceReading>(&result.reads.back());
+  (read != nullptr ? read->balance : result.position) += more;
+}
 
 FakeDoor::FakeDoor(FakeService& service, Identity identity, DoorState state)
     : service_(service),
@@ -50,10 +63,23 @@ void FakeDoor::on_caller_message(CallerId caller, ToDoor message) {
           },
           [&](const WalkAccount& query) { send(caller, service_.walk(query)); },
           [&](const FindVerdict& query) { send(caller, service_.find(query)); },
+          [&](const ReadPage& query) {
+            send_page(caller, query, runtime_.now() + PageQuery::max_wait);
+            ++service_.page_queries;
+          },
           [](const ReadJournal& /*query*/) {},
           [](const ShowWardens& /*from wardens*/) {},
       },
       message);
+}
+
+void FakeDoor::send_page(CallerId caller, const ReadPage& query, Time until) {
+  if (!query.page.waits) return send(caller, service_.page(query));
+  runtime_.post(PageQuery::wait_interval, [=, this] {
+    PageReply reply = service_.page(query);
+    if (reply.page.entries.empty() && runtime_.now() < until) return send_page(caller, query, until);
+    send(caller, std::move(reply));
+  });
 }
 
 void FakeDoor::on_submit(CallerId caller, const Request& request) {
@@ -74,7 +100,7 @@ void FakeDoor::on_submit(CallerId caller, const Request& request) {
     });
   }
   const auto arrival = arrivals_.insert(runtime_.now());
-  runtime_.post(manners.delay, [=, this] {
+  runtime_.post(manners.delay + (operation_count(request) > 16 ? manners.delay_if_large : 0us), [=, this] {
     service_.order(request, [self, caller, arrival](const Answer& answer) {
       const auto door = self.lock();
       if (!door) return;
@@ -89,9 +115,12 @@ FakeService::FakeService(Seat seats, u32 gateways)
             .opening = {.accounts = 16, .gateways = gateways, .institutions = 2, .balance = opening_balance},
             .segment_bits = 18}),
       network(scheduler, keys.cluster()),
-      ledger(Ledger::open(keys.cluster(), keys.gateway_keys())),
+      ledger(LedgerState::from(opening_state(keys.cluster().genesis().opening, keys.gateway_keys()),
+                               {limits::remembered_calls, IndexSeed{1}})
+                 .value()),
       manners(seats),
-      submits(seats) {
+      submits(seats),
+      books_(gateways) {
   for (Seat seat = 0; seat < seats; ++seat) identities_.push_back(keys.identity(seat));
   for (Seat seat = 0; seat < seats; ++seat) doors.push_back(make_door(seat, DoorState::open));
   make_block();
@@ -139,22 +168,19 @@ void FakeService::make_block() {
   if (is_stalled || (pending_.empty() && !has_other_traffic)) return;
   std::vector<Result> results;
   MerkleTree tree;
+  ledger.begin_block(std::max(ledger.time(), scheduler.now()), scheduler.now(), {});
   for (const auto& [request, reply] :
        std::span(pending_).first(std::min(pending_.size(), requests_per_block))) {
-    const auto* from_gateway = std::get_if<GatewayRequest>(&request);
-    results.push_back(
-        {request_digest(request),
-         from_gateway != nullptr
-             ? ledger.execute(from_gateway->order, scheduler.now())
-             : std::vector{ledger.execute(std::get<OperatorRequest>(request).order, scheduler.now())}});
+    results.push_back(execute(request));
     tree.append(digest_of(results.back()));
   }
+  append_entries();
   AttestedHeader attested{{.height = newest ? newest->header.height + 1 : Height{1},
                            .time = scheduler.now() + dated_ahead,
                            .result_count = static_cast<u32>(results.size()),
                            .results_root = tree.root(),
-                           .journal_size = ledger.journal().size(),
-                           .journal_root = ledger.journal().root()}};
+                           .journal_size = tree_.size(),
+                           .journal_root = tree_.root()}};
   for (Seat seat = 0; seat < cluster().weak_quorum(); ++seat) {
     attested.endorsements.push_back(identities_[seat].endorse(cluster(), digest_of(attested.header)));
   }
@@ -171,46 +197,127 @@ void FakeService::make_block() {
   pending_.erase(pending_.begin(), pending_.begin() + std::ssize(results));
 }
 
-ProvenEntry FakeService::prove(Position position, u64 journal_size) const {
-  return {position, ledger.journal().entry(position),
-          ledger.journal().tail_tree().path(position, journal_size)};
+Result FakeService::execute(const Request& request) {
+  const Digest digest = request_digest(request);
+  if (const auto* numbered = std::get_if<NumberedRequest>(&request))
+    return {digest, ledger.execute(numbered->command)};
+  const GatewayCommand& command = std::get<GatewayRequest>(request).command;
+  CommandBody body;
+  GatewayResult result;
+  ledger.execute(command, read_body(command, body) ? &body : nullptr, digest, result);
+  return {digest, std::move(result)};
+}
+
+void FakeService::append_entries() {
+  const Bytes written = ledger.take_entries();
+  for (ByteView rest = written; !rest.empty(); rest = rest.subspan(journal.back().size())) {
+    const Bytes& entry = journal.emplace_back(rest.data(), rest.data() + entry_length(rest).value());
+    const EntryFrame frame = frame_of(entry).value();
+    for (const MemberId member : {0, 1}) {
+      if (frame.head.names(member)) feeds_[member].push_back(tree_.size());
+    }
+    if (frame.first.is_of_call()) books_[frame.first.book].push_back(tree_.size());
+    tree_.append(entry_leaf(entry));
+  }
+}
+
+Digest FakeService::root_of(u64 begin, u64 end) const {
+  const u64 whole = std::bit_floor(end - begin);
+  const Digest& left = tree_.level(static_cast<std::size_t>(std::countr_zero(whole)))[begin / whole];
+  return begin + whole == end ? left : merkle_parent(left, root_of(begin + whole, end));
+}
+
+ProvenEntry FakeService::prove(Position position, u64 journal_size, MemberId member) const {
+  return {position, show_entry(journal[position], member).value(), tree_.path(position, journal_size)};
+}
+
+JointProof FakeService::prove_jointly(std::span<const Position> positions) const {
+  return joint_proof(positions, tree_.size(), std::bind_front(&FakeService::root_of, this));
 }
 
 Entries FakeService::walk(const WalkAccount& query) const {
   Entries page{query.query};
   for (Position next = query.start; next < query.journal_size && page.entries.size() < query.count;) {
-    next = page.entries.emplace_back(prove(next, query.journal_size)).entry.previous_of(query.account);
+    page.entries.push_back(prove(next, query.journal_size, query.gateway % 2));
+    next = previous_on_statement(page.entries.back().entry, query.account).value();
   }
   return page;
 }
 
 Entries FakeService::find(const FindVerdict& query) const {
-  for (Position position = 0; position < query.journal_size; ++position) {
-    if (!ledger.journal().entry(position).decides(query.gateway, query.id)) continue;
-    return {query.query, {prove(position, query.journal_size)}};
-  }
-  return {query.query};
+  const std::vector<Position>& book = books_[query.book];
+  if (query.id > book.size() || book[query.id - 1] >= query.journal_size) return {query.query};
+  return {query.query, {prove(book[query.id - 1], query.journal_size, query.gateway % 2)}};
 }
 
-std::size_t FakeService::count_entries(EntryKind kind) const {
-  std::size_t count = 0;
-  for (Position position = 0; position < ledger.journal().size(); ++position) {
-    if (ledger.journal().entry(position).kind == kind) ++count;
-  }
-  return count;
+PageReply FakeService::page(const ReadPage& query) const {
+  const MemberId member = query.page.gateway % 2;
+  using Positions = std::span<const Position>;
+  const auto after = [](Positions all, u64 count) { return all.subspan(std::min(count, all.size())); };
+  Positions positions =
+      std::visit(Overloaded{[&](const FeedAfter& start) { return after(feeds_[member], start.sequence); },
+                            [&](const BookAfter& start) { return after(books_[start.book], start.id); },
+                            [&](const EntriesFrom& start) {
+                              return Positions(std::ranges::equal_range(feeds_[member], start.position));
+                            }},
+                 query.page.start);
+  positions = positions.first(std::min<std::size_t>(positions.size(), query.page.count));
+  if (positions.empty()) return {query.query};
+  EntryPage page{.proof = prove_jointly(positions), .attested = *newest};
+  for (const Position position : positions)
+    page.entries.push_back({position, view_of(journal[position], member).value()});
+  return {query.query, std::move(page)};
 }
 
-TestGateway::TestGateway(FakeService& service, Trust& trust, GatewayId id, const MakeOutbox& make_outbox,
-                         const std::optional<SigningKey>& key)
+std::size_t FakeService::count_entries(EntryType type) const {
+  return std::ranges::count(journal, type, [](const Bytes& entry) { return decode_entry(entry)->type(); });
+}
+
+Amount FakeService::balance_of(AccountId account) const {
+  return ledger.state().accounts()[account].balance;
+}
+
+TestGateway::TestGateway(FakeService& service, Trust& trust, GatewayId id, bool takes_retries)
     : runtime(service.scheduler),
       service_(service),
-      key_(key.value_or(TestCluster::gateway_key(id))),
+      key_(TestCluster::gateway_key(id)),
       node_(service.network, runtime),
-      outbox_(make_outbox ? make_outbox(runtime) : std::make_unique<ForgetfulOutbox>()),
-      gateway_(id, key_, trust, runtime, *this, *outbox_) {
-  gateway_.start(
-      never, [](const auto& /*header*/) {}, [this](TransferReply reply) { late.push_back(reply); });
+      gateway_(id, key_, trust, runtime, *this),
+      payer_(gateway_.open_book({.book = id, .has_only_new_keys = !takes_retries})) {
   runtime.drive([this] { return gateway_.poll(); });
+}
+
+bool TestGateway::transfer(std::span<const Payment> payments, Time deadline, OnTransfers done) {
+  if (payer_.refusal()) return false;
+  const auto replies = std::make_shared<std::vector<TransferReply>>(payments.size());
+  const auto missing = std::make_shared<std::size_t>(payments.size());
+  for (std::size_t first = 0; first < payments.size(); first += limits::operations_per_call) {
+    const auto part = payments.subspan(first, std::min(payments.size() - first, limits::operations_per_call));
+    pay({.key = dated_key(runtime.now(), {0, ++keys_}), .operations = {part.begin(), part.end()}}, deadline,
+        [=](std::span<const TransferReply> told) {
+          std::ranges::copy(told, &(*replies)[first]);
+          if ((*missing -= told.size()) == 0) done(*replies);
+        });
+  }
+  return true;
+}
+
+void TestGateway::pay(const PayRequest& request, Time deadline, OnTransfers done) {
+  payer_.pay(request, deadline,
+             [this, call = std::make_shared<const PayRequest>(request), called = runtime.now(),
+              done = std::move(done)](const PayAnswer& answer) {
+               std::vector<TransferReply> replies;
+               for (std::size_t index = 0; index < call->operations.size(); ++index) {
+                 const CallResult& result = answer.result;
+                 replies.push_back(answer.status == PayStatus::decided
+                                       ? TransferReply{call, index, answer.status, result.verdict_of(index),
+                                                       result.id + index, result.position + index,
+                                                       gateway_.trace_of_call(called)}
+                                       : TransferReply{call, index, answer.status});
+               }
+               done(replies);
+             });
+  runtime.wake();
 }
 
 DoorId TestGateway::dial(const Address& address) {

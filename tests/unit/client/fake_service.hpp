@@ -6,15 +6,34 @@
 #include "client/core/gateway.hpp"
 #include "fakes/fake_network.hpp"
 #include "fakes/test_cluster.hpp"
-#include "ledger/ledger.hpp"
+#include "ledger/clearing_ledger.hpp"
 
 namespace keelhold::fakes {
 
 class FakeService;
 
+using Payment = MakeTransfer;
+
+// The answer to one payment of a call.
+struct TransferReply {
+  std::shared_ptr<const PayRequest> call;
+  std::size_t index = 0;
+  PayStatus status = PayStatus::unknown;
+  Verdict verdict = Verdict::invalid;
+  TransferId id = 0;
+  Position position = no_position;
+  std::shared_ptr<const Trace> trace;
+};
+
+// Empty unless the message submits a gateway's command.
+CommandBody body_of(const ToDoor& message);
+// Changes a balance if the answer has one, and otherwise its position.
+void falsify(Answer& answer, Amount more = 1);
+
 // How a seat's door behaves, and every successor's after it.
 struct Manners {
-  Duration delay{};  // before a request is passed on, or refused
+  Duration delay{};           // before a request is passed on, or refused
+  Duration delay_if_large{};  // on top
   bool withholds = false;
   bool free_rides = false;  // passes nothing on, but is the first to answer what another door has passed on
   std::optional<RefusalReason> refuses;
@@ -42,6 +61,7 @@ class FakeDoor final : public CallerLogic, public std::enable_shared_from_this<F
 
  private:
   void on_submit(CallerId caller, const Request& request);
+  void send_page(CallerId caller, const ReadPage& query, Time until);
 
   FakeService& service_;
   Identity identity_;
@@ -67,15 +87,19 @@ class FakeService {
   void order(Request request, std::function<void(const Answer&)> reply);
   void overhear(const Digest& request, std::function<void(const Answer&)> reply);
 
-  ProvenEntry prove(Position position, u64 journal_size) const;
+  ProvenEntry prove(Position position, u64 journal_size, MemberId member = 0) const;
+  JointProof prove_jointly(std::span<const Position> positions) const;
   Entries walk(const WalkAccount& query) const;
   Entries find(const FindVerdict& query) const;
-  std::size_t count_entries(EntryKind kind) const;
+  PageReply page(const ReadPage& query) const;
+  std::size_t count_entries(EntryType type) const;
+  Amount balance_of(AccountId account) const;
 
   Scheduler scheduler;
   TestCluster keys;
   FakeNetwork network;
-  Ledger ledger;
+  ClearingLedger ledger;
+  std::vector<Bytes> journal;
   std::vector<Manners> manners;
   bool is_stalled = false;
   bool has_other_traffic = true;  // without it, there are blocks only when a test's gateways send
@@ -89,13 +113,20 @@ class FakeService {
   // What the doors have seen.
   std::vector<u64> submits;  // by seat
   u64 probes = 0;
+  u64 page_queries = 0;
   u64 connections = 0;
   std::vector<std::shared_ptr<FakeDoor>> doors;  // by seat; none while it is down
 
  private:
   std::shared_ptr<FakeDoor> make_door(Seat seat, DoorState state);
   void make_block();
+  Result execute(const Request& request);
+  void append_entries();
+  Digest root_of(u64 begin, u64 end) const;
 
+  MerkleTree tree_;
+  std::array<std::vector<Position>, 2> feeds_;  // by member
+  std::vector<std::vector<Position>> books_;
   Time handshakes_end_;
   std::vector<Identity> identities_;
   std::vector<std::pair<Request, std::function<void(const Answer&)>>> pending_;
@@ -106,10 +137,10 @@ class FakeService {
 // One life of a gateway's process.
 class TestGateway final : public DoorLinks {
  public:
-  using MakeOutbox = std::function<std::unique_ptr<Outbox>(Runtime&)>;
+  using OnTransfers = std::function<void(std::span<const TransferReply>)>;
 
-  TestGateway(FakeService& service, Trust& trust, GatewayId id, const MakeOutbox& make_outbox = {},
-              const std::optional<SigningKey>& key = {});
+  // Its own book is open. With `takes_retries`, it answers for the keys of earlier lives too.
+  TestGateway(FakeService& service, Trust& trust, GatewayId id, bool takes_retries = false);
   ~TestGateway() override { runtime.stop(); }
 
   DoorId dial(const Address& address) override;
@@ -123,10 +154,14 @@ class TestGateway final : public DoorLinks {
 
   Gateway& operator*() { return *operator->(); }
 
+  bool is_started() const { return !payer_.refusal(); }
+  // As calls of up to 1,000, each under a new key. False if the payer refuses.
+  bool transfer(std::span<const Payment> payments, Time deadline, OnTransfers done);
+  void pay(const PayRequest& request, Time deadline, OnTransfers done);
+
   std::size_t open_connections() const { return connections_.size(); }
 
   FakeRuntime runtime;
-  std::vector<TransferReply> late;
   std::size_t most_connections = 0;
 
  private:
@@ -135,8 +170,9 @@ class TestGateway final : public DoorLinks {
   FakeService& service_;
   SigningKey key_;
   FakeNode node_;
-  std::unique_ptr<Outbox> outbox_;
   Gateway gateway_;
+  BookPayer& payer_;
+  u64 keys_ = 0;
   std::map<DoorId, std::optional<ConnectionId>> connections_;  // none while a dial awaits its turn
   DoorId last_door_ = 0;
 };

@@ -15,9 +15,9 @@ class OneGateway : public testing::Test {
 
   void SetUp() override { restart(); }
 
-  void restart(const TestGateway::MakeOutbox& make_outbox = {}) {
+  void restart(bool takes_retries = false) {
     process.reset();
-    process.emplace(service, trust, 0, make_outbox);
+    process.emplace(service, trust, 0, takes_retries);
     run_for(1500ms);
   }
 
@@ -26,41 +26,54 @@ class OneGateway : public testing::Test {
   Time in(Duration duration) { return service.scheduler.now() + duration; }
 
   template <class Reply>
-  Reply await(const Expected<>& taken, const std::optional<Reply>& reply) {
-    EXPECT_TRUE(taken);
-    EXPECT_TRUE(service.scheduler.run_until([&] { return reply.has_value(); }, 2min));
+  Reply await(const std::optional<Reply>& reply) {
+    EXPECT_TRUE(reply || service.scheduler.run_until([&] { return reply.has_value(); }, 2min));
     return reply.value();
+  }
+
+  // Makes the read, with these arguments and then its callback.
+  template <class Value, class Read, class... Arguments>
+  ReadReply<Value> ask(Read read, const Arguments&... arguments) {
+    std::optional<ReadReply<Value>> reply;
+    std::invoke(read, *gateway(), arguments..., [&](ReadReply<Value> told) { reply = std::move(told); });
+    return await(reply);
   }
 
   std::vector<TransferReply> pay_all(std::span<const Payment> payments, Duration patience = 10s) {
     std::optional<std::vector<TransferReply>> replies;
     const auto done = [&](auto told) { replies.emplace(told.begin(), told.end()); };
-    return await(gateway()->transfer(payments, in(patience), done), replies);
+    EXPECT_TRUE(gateway().transfer(payments, in(patience), done));
+    return await(replies);
   }
 
   TransferReply pay(const Payment& payment = {0, 1, 5}, Duration patience = 10s) {
     return pay_all({&payment, 1}, patience).front();
   }
 
-  TransferReply ask_again(const Transfer& transfer, Duration patience = 10s) {
+  TransferReply ask_again(const TransferReply& earlier, Duration patience = 10s) {
     std::optional<TransferReply> reply;
-    return await(gateway()->ask_again(transfer, in(patience), [&](auto told) { reply = told; }), reply);
+    gateway().pay(*earlier.call, in(patience), [&](auto told) { reply = told[earlier.index]; });
+    return await(reply);
   }
 
-  TransferReply look_up(TransferId id) {
-    std::optional<TransferReply> reply;
-    return await(gateway()->look_up(id, in(10s), [&](auto told) { reply = told; }), reply);
+  ReadReply<PlacedEntry> look_up(TransferId id, Duration patience = 10s) {
+    return ask<PlacedEntry>(&Gateway::look_up, BookId{0}, id, in(patience));
   }
 
   std::optional<AccountReply> read(AccountId account, std::size_t lines = 0, Duration patience = 10s) {
-    std::optional<std::optional<AccountReply>> reply;
-    return await(gateway()->statement(account, lines, in(patience), [&](auto told) { reply.emplace(told); }),
-                 reply);
+    std::optional<ReadReply<AccountReply>> reply;
+    gateway()->statement(account, lines, in(patience), [&](auto told) { reply = std::move(told); });
+    return await(reply) ? std::optional(**reply) : std::nullopt;
+  }
+
+  void operate(const NumberedAction& action) {
+    service.order(service.keys.request(NumberedCommand{++serial_, encode(action)}),
+                  [](const Answer& /*answer*/) {});
   }
 
   Duration time_to_pay() {
     const Time start = service.scheduler.now();
-    EXPECT_EQ(pay({0, 1, 1}, 1min).fate, Fate::decided);
+    EXPECT_EQ(pay({0, 1, 1}, 1min).status, PayStatus::decided);
     return service.scheduler.now() - start;
   }
 
@@ -70,7 +83,7 @@ class OneGateway : public testing::Test {
     int waiting = count;
     for (int made = 0; made < count; ++made) {
       const Payment payment{0, 1, 1};
-      EXPECT_TRUE(gateway()->transfer({&payment, 1}, in(1min), [&, due = in(0s)](auto /*replies*/) {
+      EXPECT_TRUE(gateway().transfer({&payment, 1}, in(1min), [&, due = in(0s)](auto /*replies*/) {
         longest = std::max(longest, in(0s) - due);
         --waiting;
       }));
@@ -100,6 +113,9 @@ class OneGateway : public testing::Test {
   FakeService service;
   Trust trust{service.cluster()};
   std::optional<TestGateway> process;
+
+ private:
+  u64 serial_ = 0;
 };
 
 }  // namespace keelhold::fakes

@@ -7,30 +7,23 @@ namespace {
 TEST_F(OneGateway, TransfersGetVerdictsAndReadsSeeThem) {
   const auto replies =
       pay_all(std::vector<Payment>{{0, 1, 7}, {0, 0, 7}, {1, 0, 7}, {2, 1, opening_balance + 1}});
-  const std::array outcomes{Outcome::ok, Outcome::invalid, Outcome::forbidden, Outcome::insufficient_funds};
+  const std::array outcomes{Verdict::ok, Verdict::invalid, Verdict::forbidden, Verdict::insufficient_funds};
   for (u64 index = 0; index < outcomes.size(); ++index) {
-    EXPECT_EQ(replies[index].fate, Fate::decided);
-    EXPECT_EQ(replies[index].outcome, outcomes[index]);
-    EXPECT_EQ(replies[index].transfer.id, index + 1);
+    EXPECT_EQ(replies[index].status, PayStatus::decided);
+    EXPECT_EQ(replies[index].verdict, outcomes[index]);
+    EXPECT_EQ(replies[index].id, index + 1);
     EXPECT_EQ(replies[index].position, index);
   }
   EXPECT_EQ(read(0)->balance, opening_balance - 7);
-  EXPECT_EQ(read(1, 5)->outcome, Outcome::forbidden);
-  EXPECT_EQ(read(16, 5)->outcome, Outcome::invalid);
+  EXPECT_EQ(read(1, 5)->verdict, Verdict::forbidden);
+  EXPECT_EQ(read(16, 5)->verdict, Verdict::invalid);
 }
 
-TEST_F(OneGateway, APayrollLargerThanTheIdWindowIsPaidOnce) {
-  const std::vector<Payment> payroll(3 * limits::id_window + 17, {0, 1, 1});
-  u64 turned_away = 0;
-  service.network.on_door_send = [&](const FakeNode& /*door*/, const FromDoor& message) {
-    const auto* answer = std::get_if<Answer>(&message);
-    if (answer != nullptr)
-      turned_away +=
-          std::ranges::count(answer->result.operations, Outcome::too_early, &OperationResult::outcome);
-  };
-  for (const TransferReply& reply : pay_all(payroll)) ASSERT_EQ(reply.outcome, Outcome::ok);
+TEST_F(OneGateway, APayrollOfManyCallsIsPaidOnceAndReadsNoPage) {
+  const std::vector<Payment> payroll(50'017, {0, 1, 1});
+  for (const TransferReply& reply : pay_all(payroll)) ASSERT_EQ(reply.verdict, Verdict::ok);
   EXPECT_EQ(read(0)->balance, opening_balance - payroll.size());
-  EXPECT_EQ(turned_away, 0U);
+  EXPECT_EQ(service.page_queries, 0U);
 }
 
 TEST_F(OneGateway, BatchesThatWaitedAreStillExecutedWholeAndInOrder) {
@@ -38,7 +31,7 @@ TEST_F(OneGateway, BatchesThatWaitedAreStillExecutedWholeAndInOrder) {
   std::size_t told = 0;
   const std::vector<Payment> batch(300, {0, 1, 1});
   for (int calls = 0; calls < 60; ++calls) {
-    ASSERT_TRUE(gateway()->transfer(batch, never, [&](auto replies) {
+    ASSERT_TRUE(gateway().transfer(batch, never, [&](auto replies) {
       EXPECT_EQ(replies.back().position - replies.front().position, batch.size() - 1);
       ++told;
     }));
@@ -55,8 +48,7 @@ TEST_F(OneGateway, CallsShareASignatureInABacklogAndOnlyThen) {
     u64 told = 0;
     service.is_stalled = is_stalled;
     for (u64 call = 0; call < calls; ++call) {
-      EXPECT_TRUE(
-          gateway()->transfer(std::array{Payment{0, 1, 1}}, never, [&](auto /*replies*/) { ++told; }));
+      EXPECT_TRUE(gateway().transfer(std::array{Payment{0, 1, 1}}, never, [&](auto /*replies*/) { ++told; }));
       run_for(10ms);
     }
     service.is_stalled = false;
@@ -71,84 +63,84 @@ TEST_F(OneGateway, CallsShareASignatureInABacklogAndOnlyThen) {
 TEST_F(OneGateway, AskingAgainGivesTheFirstVerdictOrAConflict) {
   const TransferReply declined = pay({0, 1, opening_balance + 1});
   pay({2, 0, 10});
-  const TransferReply again = ask_again(declined.transfer);
-  EXPECT_EQ(again.fate, Fate::decided);
-  EXPECT_EQ(again.outcome, Outcome::insufficient_funds);
+  const TransferReply again = ask_again(declined);
+  EXPECT_EQ(again.status, PayStatus::decided);
+  EXPECT_EQ(again.verdict, Verdict::insufficient_funds);
   EXPECT_EQ(again.position, declined.position);
-  EXPECT_EQ(look_up(declined.transfer.id).transfer, declined.transfer);
+  EXPECT_EQ(look_up(declined.id).value().position, declined.position);
 
-  Transfer other = declined.transfer;
-  other.reference[0] = 1;
-  EXPECT_EQ(ask_again(other).fate, Fate::id_conflict);
-  EXPECT_EQ(service.count_entries(EntryKind::transfer), 2U);
-  EXPECT_EQ(look_up(3).fate, Fate::unused);
-  EXPECT_EQ(ask_again({3, 0, 1, 5}).fate, Fate::unused) << "and it is not sent";
+  PayRequest other = *declined.call;
+  std::get<MakeTransfer>(other.operations[0]).reference[0] = 1;
+  EXPECT_EQ(ask_again({std::make_shared<PayRequest>(other)}).status, PayStatus::other_contents);
+  EXPECT_EQ(service.count_entries(EntryType::transfer), 2U);
+  for (const TransferId id : {0, 3}) EXPECT_EQ(look_up(id), tl::unexpected(ReadError::not_found));
+  EXPECT_EQ(ask<PlacedEntry>(&Gateway::look_up, 1U, 1U, never), tl::unexpected(ReadError::wrong_book));
 }
 
 TEST_F(OneGateway, EqualReadsAreDifferentRequestsSoThatNoOldAnswerFits) {
   std::set<Digest> requests;
   for (Manners& manners : service.manners) {
     manners.misread = [&](ToDoor& message) {
-      const auto* submit = std::get_if<Submit>(&message);
-      if (submit == nullptr) return;
-      const GatewayOrder& order = std::get<GatewayRequest>(submit->request).order;
-      if (std::holds_alternative<ReadAccount>(order.operations.back())) requests.insert(digest_of(order));
+      if (body_of(message) == CommandBody{.reads = {ReadBalance{0}}})
+        requests.insert(request_digest(std::get<Submit>(message).request));
     };
   }
+  // As in a process that is restored with its memory.
+  const Random at_the_snapshot = service.scheduler.random();
   read(0);
+  service.scheduler.random() = at_the_snapshot;
   read(0);
   std::ranges::fill(service.manners, Manners{});
   EXPECT_EQ(requests.size(), 2U);
 }
 
-TEST_F(OneGateway, AnIdThatWasSkippedIsVoid) {
-  restart([](Runtime& /*runtime*/) { return std::make_unique<ForgetfulOutbox>(1'000'000); });
-  EXPECT_EQ(ask_again({5, 0, 1, 5}).fate, Fate::void_id);
-  EXPECT_EQ(look_up(999'999).fate, Fate::void_id);
-  EXPECT_EQ(pay().transfer.id, 1'000'000U);
+TEST_F(OneGateway, ANewProcessAnswersForTheKeysOfTheLast) {
+  const TransferReply first = pay();
+  restart(/*takes_retries=*/true);
+  EXPECT_EQ(ask_again(first).id, 1U);
+  EXPECT_EQ(pay().id, 2U);
 }
 
-TEST_F(OneGateway, IdsCarryOnFromTheClusterWhenTheOutboxKnowsLess) {
+TEST_F(OneGateway, WithOnlyNewKeysItStartsWithOneRequestAndNoPage) {
   pay();
   restart();
-  EXPECT_EQ(pay().transfer.id, 2U);
+  const RouterCounts& counts = gateway()->router().counts();
+  EXPECT_EQ(counts.requests - counts.canaries, 1U);
+  EXPECT_EQ(pay().id, 2U);
+  EXPECT_EQ(service.page_queries, 0U);
 }
 
-TEST_F(OneGateway, APassedDeadlineIsUnknownAndTheIdIsStillSettled) {
+TEST_F(OneGateway, APassedDeadlineIsUnknownAndTheKeyStillPaysOnce) {
   service.is_stalled = true;
   const TransferReply unknown = pay({0, 1, 5}, 1s);
-  EXPECT_EQ(unknown.fate, Fate::unknown);
+  EXPECT_EQ(unknown.status, PayStatus::unknown);
   EXPECT_FALSE(read(0, 0, 1s));
-  EXPECT_EQ(ask_again({unknown.transfer.id, 0, 1, 6}, 1s).fate, Fate::unknown);
+  EXPECT_EQ(ask_again(unknown, 1s).status, PayStatus::unknown);
 
   service.is_stalled = false;
-  EXPECT_EQ(ask_again(unknown.transfer).outcome, Outcome::ok);
-  ASSERT_EQ(gateway().late.size(), 1U);
-  EXPECT_EQ(gateway().late[0].outcome, Outcome::ok);
+  EXPECT_EQ(ask_again(unknown).verdict, Verdict::ok);
   EXPECT_EQ(read(0)->balance, opening_balance - 5);
 }
 
-TEST_F(OneGateway, TheFloorNeverPassesAnIdThatEveryDoorWithholds) {
+TEST_F(OneGateway, APaymentThatEveryDoorWithholdsHoldsUpNoOther) {
   for (Manners& manners : service.manners) {
     manners.misread = [](ToDoor& message) {
-      const auto* submit = std::get_if<Submit>(&message);
-      if (submit == nullptr) return;
-      const auto* first =
-          std::get_if<Transfer>(&std::get<GatewayRequest>(submit->request).order.operations[0]);
-      if (first != nullptr && first->id == 1) message = ReadJournal{};
+      const std::vector<Call> calls = body_of(message).calls;
+      if (!calls.empty() && calls[0].operations[0] == CallOperation(Payment{0, 1, 6}))
+        message = ReadJournal{};
     };
   }
-  EXPECT_EQ(pay({0, 1, 5}, 1s).fate, Fate::unknown);
-  for (int later = 0; later < 10; ++later) EXPECT_EQ(pay().outcome, Outcome::ok);
-  EXPECT_EQ(service.count_entries(EntryKind::void_ids), 0U);
+  const TransferReply withheld = pay({0, 1, 6}, 1s);
+  EXPECT_EQ(withheld.status, PayStatus::unknown);
+  for (int later = 0; later < 10; ++later) EXPECT_EQ(pay().verdict, Verdict::ok);
 
   std::ranges::fill(service.manners, Manners{});
-  EXPECT_EQ(look_up(1).outcome, Outcome::ok);
+  EXPECT_EQ(ask_again(withheld).id, 11U);
 }
 
 TEST_F(OneGateway, AStatementIsPagedAndLeavesOutFundingAndDeclines) {
   pay_all(std::vector<Payment>(400, {0, 1, 1}));
-  service.order(service.keys.request(OperatorOrder{1, FundAccount{0, 50}}), [](const Answer& /*answer*/) {});
+  operate(FundAccount{0, 50});
   pay_all(std::vector<Payment>{{0, 1, 0}, {2, 3, 1}, {2, 0, 9}});
   const auto whole = read(0, 1000);
   ASSERT_EQ(whole->lines.size(), 401U);
@@ -176,14 +168,14 @@ TEST_F(OneGateway, WhileHistoryIsAwayItsQueriesTakeTurnsAndThenAllAreAnswered) {
   }
   std::size_t answered = 0;
   for (int call = 0; call < 40; ++call) {
-    ASSERT_TRUE(gateway()->statement(0, 5, in(10min), [&](const auto& reply) { answered += reply ? 1 : 0; }));
+    gateway()->statement(0, 5, in(10min), [&](const auto& reply) { answered += reply ? 1 : 0; });
   }
   run_for(20s);
   const u64 at_first = denials;
   run_for(60s);
   EXPECT_GT(denials - at_first, 30U);
   EXPECT_LE(denials - at_first, 120U);
-  EXPECT_EQ(pay().fate, Fate::decided);
+  EXPECT_EQ(pay().status, PayStatus::decided);
 
   for (Manners& manners : service.manners) manners.tamper = {};
   run_for(2s);
@@ -201,7 +193,7 @@ TEST_F(OneGateway, QueriesOfHistoryThatIsAwayHoldUpNoNewerOne) {
     };
   }
   for (int call = 0; call < 100; ++call) {
-    ASSERT_TRUE(gateway()->statement(0, 5, in(10min), [](const auto& /*reply*/) {}));
+    gateway()->statement(0, 5, in(10min), [](const auto& /*reply*/) {});
   }
   run_for(20s);
   const auto reply = read(2, 5, 1s);
@@ -209,14 +201,15 @@ TEST_F(OneGateway, QueriesOfHistoryThatIsAwayHoldUpNoNewerOne) {
   EXPECT_EQ(reply->lines.size(), 1U);
 }
 
-TEST_F(OneGateway, ARevokedGatewayKeepsItsTransferUntilItIsAdmittedAgain) {
-  const auto ignore = [](const Answer& /*answer*/) {};
-  service.order(service.keys.request(OperatorOrder{1, RevokeGateway{0}}), ignore);
-  const TransferReply unknown = pay({0, 1, 5}, 2s);
-  EXPECT_EQ(unknown.fate, Fate::unknown);
-  const AdmitGateway admit{0, 0, TestCluster::gateway_key(0).public_key()};
-  service.order(service.keys.request(OperatorOrder{2, admit}), ignore);
-  EXPECT_EQ(ask_again(unknown.transfer).outcome, Outcome::ok);
+TEST_F(OneGateway, ARevokedGatewayPaysARetryOnceItIsAdmittedAgain) {
+  operate(RevokeGateway{0});
+  const TransferReply refused = pay({0, 1, 5}, 2s);
+  EXPECT_EQ(refused.status, PayStatus::not_admitted);
+  EXPECT_EQ(look_up(1), tl::unexpected(ReadError::not_admitted));
+  operate(AdmitGateway{0, 0, TestCluster::gateway_key(0).public_key()});
+  run_for(2s);
+  EXPECT_EQ(service.balance_of(0), opening_balance) << "a thief may have posted it";
+  EXPECT_EQ(ask_again(refused).verdict, Verdict::ok);
 }
 
 TEST_F(OneGateway, EveryTransferIsPaidOnceOverALossyNetwork) {

@@ -29,7 +29,7 @@ class World {
     service.has_other_traffic = false;
     service.network.weather = {.shortest_delay = 1ms, .longest_delay = random_.between(1ms, 20ms)};
     service.scheduler.run_for(1500ms);
-    EXPECT_TRUE(gateway_->transfer(std::vector(lines, Payment{0, 1, 1}), never, [](auto /*replies*/) {}));
+    EXPECT_TRUE(gateway_.transfer(std::vector(lines, Payment{0, 1, 1}), never, [](auto /*replies*/) {}));
     // Stalls spend every budget that the gateway has.
     service.is_stalled = true;
     service.scheduler.run_for(random_.percent(30) ? random_.between(0s, 40s) : 0s);
@@ -65,18 +65,18 @@ class World {
     int waiting = 4;
     const auto call = [&](auto make) {
       service.scheduler.after(random_.between(0s, 3s), [&, make] {
-        EXPECT_TRUE(make([&, called = service.scheduler.now()](const auto& /*reply*/) {
+        make([&, called = service.scheduler.now()](const auto& /*reply*/) {
           longest = std::max(longest, service.scheduler.now() - called);
           --waiting;
-        }));
+        });
       });
     };
     for (const std::size_t size : {1, 20})
       call([=, this](auto done) {
-        return gateway_->transfer(std::vector(size, Payment{0, 1, 1}), never, done);
+        EXPECT_TRUE(gateway_.transfer(std::vector(size, Payment{0, 1, 1}), never, done));
       });
-    call([this](auto done) { return gateway_->look_up(1, never, done); });
-    call([this](auto done) { return gateway_->statement(0, lines, never, done); });
+    call([this](auto done) { gateway_->look_up(0, 1, never, done); });
+    call([this](auto done) { gateway_->statement(0, lines, never, done); });
     return service.scheduler.run_until([&] { return waiting == 0; }, limit + 3s) ? longest : limit + 3s;
   }
 
@@ -99,8 +99,7 @@ class World {
   }
 
   void choose(Manners& manners, const Request& request) {
-    const auto& operations = std::get<GatewayRequest>(request).order.operations;
-    const bool is_canary = operations.size() == 1 && std::holds_alternative<ReadNextId>(operations.front());
+    const bool is_canary = body_of(Submit{request}) == CommandBody{.reads = {ReadBook{0}}};
     manners.refuses.reset();
     manners.withholds = manners.free_rides = false;
     manners.delay = habits_.hold;
@@ -120,7 +119,7 @@ class World {
     if (std::holds_alternative<Refusal>(message))
       service.scheduler.after(0ms, [this, seat] { greet(seat, DoorState::open); });
     if (auto* answer = std::get_if<Answer>(&message); answer != nullptr && random_.percent(habits_.lies))
-      ++answer->result.operations.front().value;
+      falsify(*answer);
     auto* page = std::get_if<Entries>(&message);
     if (page == nullptr) return true;
     const bool drips = page->entries.size() > 1 && random_.percent(habits_.drips);

@@ -26,7 +26,7 @@ Lie about(const char* name, Change change) {
 // A false result in a block of its own, with whatever endorsements the liar can come by.
 Lie forged_block(const char* name, std::vector<Endorsement> (*endorse)(FakeService&, const Digest&)) {
   return about<Answer>(name, [endorse](Answer& answer, FakeService& service, const auto& /*old*/) {
-    answer.result.operations[0].value += 1000;
+    falsify(answer, 1000);
     BlockHeader header = answer.attested->header;
     header.result_count = 1;
     header.results_root = digest_of(answer.result);
@@ -48,9 +48,8 @@ std::vector<Endorsement> with(FakeService& service, const Digest& subject, const
 
 std::vector<Lie> lies_about_balances() {
   return {
-      about<Answer>("wrong_balance",
-                    [](Answer& answer, auto&, auto&) { answer.result.operations[0].value += 1; }),
-      about<Answer>("no_results", [](Answer& answer, auto&, auto&) { answer.result.operations.clear(); }),
+      about<Answer>("wrong_balance", [](Answer& answer, auto&, auto&) { falsify(answer); }),
+      about<Answer>("no_results", [](Answer& answer, auto&, auto&) { answer.result.body = GatewayResult{}; }),
       about<Answer>("replayed_answer", [](Answer& answer, auto&, auto& old) { answer = old.front(); }),
       about<Answer>("old_answer_under_the_new_name",
                     [](Answer& answer, auto&, auto& old) {
@@ -96,17 +95,20 @@ std::vector<Lie> lies_about_entries() {
                        page.entries.erase(page.entries.begin() + page.entries.size() / 2);
                      }),
       about<Entries>("changes_an_amount",
-                     [](Entries& page, auto&, auto&) { page.entries.back().entry.amount += 1; }),
+                     [](Entries& page, auto&, auto&) {
+                       std::get<EntryView>(page.entries.back().entry).head.amount += 1;
+                     }),
       about<Entries>("changes_a_position",
                      [](Entries& page, auto&, auto&) { page.entries.back().position ^= 1; }),
       about<Entries>("ends_the_chain_early",
                      [](Entries& page, auto&, auto&) {
                        page.entries.resize(1);
-                       page.entries[0].entry.previous_of_debit = no_position;
+                       std::get<1>(std::get<EntryView>(page.entries[0].entry).first).side.previous =
+                           no_position;
                      }),
       about<Entries>("gives_another_true_entry",
                      [](Entries& page, FakeService& service, auto&) {
-                       page.entries = {service.prove(0, service.ledger.journal().size())};
+                       page.entries = {service.prove(0, service.journal.size())};
                      }),
       about<Entries>("has_nothing", [](Entries& page, auto&, auto&) { page.entries.clear(); }),
       about<Entries>("answers_another_query", [](Entries& page, auto&, auto&) { page.query += 1000; }),
@@ -152,7 +154,7 @@ TEST_P(LiesAboutBalances, TheTruthComesFromAnotherDoor) {
 TEST_P(LiesAboutBalances, WithNoHonestDoorNothingIsHandedOver) {
   corrupt_all();
   EXPECT_FALSE(read(0, 0, 3s));
-  EXPECT_EQ(pay({0, 1, 5}, 3s).fate, Fate::unknown);
+  EXPECT_EQ(pay({0, 1, 5}, 3s).status, PayStatus::unknown);
   EXPECT_LT(lies_told, 100U) << "a liar must not make the gateway spin";
 }
 
@@ -173,15 +175,13 @@ TEST_P(LiesAboutEntries, TheTrueStatementComesFromAnotherDoor) {
 
 TEST_P(LiesAboutEntries, TheTrueOldVerdictComesFromAnotherDoor) {
   corrupt(first_seat());
-  const TransferReply reply = ask_again(paid[3].transfer);
-  EXPECT_EQ(reply.fate, Fate::decided);
-  EXPECT_EQ(reply.position, 3U);
+  EXPECT_EQ(look_up(paid[3].id).value().position, 3U);
 }
 
 TEST_P(LiesAboutEntries, WithNoHonestDoorNothingIsHandedOver) {
   corrupt_all();
   EXPECT_FALSE(read(0, 5, 3s));
-  EXPECT_EQ(ask_again(paid[3].transfer, 3s).fate, Fate::unknown);
+  EXPECT_EQ(look_up(paid[3].id, 3s), tl::unexpected(ReadError::unavailable));
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, LiesAboutEntries, testing::ValuesIn(lies_about_entries()),
@@ -203,7 +203,7 @@ TEST_F(OneGateway, ADoorGetsNoRequestUnlessItsLeaseIsGenuineLiveAndForItsKey) {
     };
     service.submits[seat] = 0;
     restart();
-    EXPECT_EQ(pay().outcome, Outcome::ok);
+    EXPECT_EQ(pay().verdict, Verdict::ok);
     EXPECT_EQ(service.submits[seat], 0U);
   }
 }
@@ -253,7 +253,7 @@ TEST_F(EndedLeases, OneThatHasJustEndedExcusesNoOtherFlaw) {
   Manners& manners = service.manners[first_seat()];
   endorse_under_ended_lease(first_seat(), 1s);
   manners.tamper = [expire = manners.tamper](FromDoor& message) {
-    if (auto* answer = std::get_if<Answer>(&message)) answer->result.operations[0].value += 1;
+    if (auto* answer = std::get_if<Answer>(&message)) falsify(*answer);
     return expire(message);
   };
   EXPECT_EQ(read(0).value().balance, opening_balance);
@@ -288,12 +288,10 @@ TEST_F(OneGateway, ForgedEndorsementsOfACachedHeaderNeverReachTheApplication) {
       return true;
     };
   }
-  std::optional<std::optional<AttestedHeader>> reply;
-  const auto told =
-      await(gateway()->fresh_header(in(10s), [&](auto header) { reply.emplace(header); }), reply);
+  const auto told = ask<Readings>(&Gateway::read, std::vector<LedgerRead>{ReadMember{}}, in(10s));
   ASSERT_TRUE(told);
   EXPECT_GT(forgeries, 0);
-  EXPECT_TRUE(Trust(service.cluster()).verify(*told, service.scheduler.now()));
+  EXPECT_TRUE(Trust(service.cluster()).verify(*told->attested, service.scheduler.now()));
 }
 
 TEST_F(OneGateway, ACachedHeaderIsNotBelievedOnceItsLeasesHaveEnded) {

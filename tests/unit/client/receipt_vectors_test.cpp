@@ -34,12 +34,39 @@ JournalEntry entry_at(Position position) {
           .time = granted};
 }
 
+Bytes new_entry_at(Position position) {
+  const JournalEntry old = entry_at(position);
+  Entry entry{.verdict = verdict_of(old.outcome),
+              .first_member = 1,
+              .time = granted,
+              .debit = old.debit,
+              .credit = old.credit,
+              .amount = old.amount,
+              .reference = old.reference,
+              .seed = {7},
+              .first = {.sequence = position + 1, .book = old.gateway, .id = old.id},
+              .tail = tail::VoidIds{}};
+  if (old.kind == EntryKind::void_ids) return encode_entry(entry);
+  entry.first.signer = old.gateway;
+  entry.first.key = {static_cast<u8>(position)};
+  entry.first.count = 1;
+  if (entry.verdict == Verdict::ok) {
+    entry.second_member = 2;
+    entry.second.sequence = 40 + position;
+  }
+  entry.tail = tail::Transfer{position == 5 ? PaymentDetails{2, "invoice-17", "Miete f\u00fcr Mai"}
+                                            : PaymentDetails{}};
+  if (position == 6) entry.tail = tail::Hold{60, granted + 60s};
+  return encode_entry(entry);
+}
+
 // Makes receipts with every key of a cluster in hand.
 class Forge {
  public:
-  explicit Forge(Genesis genesis) : cluster_(Cluster::from(std::move(genesis)).value()) {
+  explicit Forge(Genesis genesis, int format = 1)
+      : cluster_(Cluster::from(std::move(genesis)).value()), format_(format) {
     for (Position position = 0; position < journal_size; ++position)
-      journal_.append(digest_of(entry_at(position)));
+      journal_.append(leaf_of(shown(position)).value());
     header_ = {.height = {9}, .time = granted, .journal_size = journal_size, .journal_root = journal_.root()};
     header_.roster.assign(cluster_.seats(), {1});
   }
@@ -83,13 +110,18 @@ class Forge {
 
   Receipt receipt(std::vector<Endorsement> endorsements, Position position = 5) const {
     return {cluster_.id(),
-            {position, entry_at(position), journal_.path(position)},
+            {position, shown(position), journal_.path(position)},
             {header_, std::move(endorsements)}};
   }
   Receipt good(Position position = 5) const { return receipt({seat(0), seat(1)}, position); }
 
  private:
+  ShownEntry shown(Position position) const {
+    return format_ == 1 ? ShownEntry(entry_at(position)) : view_of(new_entry_at(position), 1).value();
+  }
+
   Cluster cluster_;
+  int format_;
   MerkleTree journal_;
   BlockHeader header_;
 };
@@ -104,7 +136,17 @@ Genesis genesis_of(Seat seats, std::optional<Descent> descent = {}) {
 }
 
 Json what_it_proves(const ProvenEntry& proven) {
-  const JournalEntry& entry = proven.entry;
+  if (const auto* view = std::get_if<EntryView>(&proven.entry)) {
+    const Entry entry = decode_view(*view).value();
+    Json fields{
+        {"position", std::to_string(proven.position)}, {"outcome", to_string(entry.verdict)},
+        {"debit", std::to_string(entry.debit)},        {"credit", std::to_string(entry.credit)},
+        {"amount", std::to_string(entry.amount)},      {"reference", format_reference(entry.reference)}};
+    if (const FirstSide* side = view->first_side())
+      fields.update({{"gateway", std::to_string(side->book)}, {"id", std::to_string(side->id)}});
+    return fields;
+  }
+  const auto& entry = std::get<JournalEntry>(proven.entry);
   return {{"position", std::to_string(proven.position)}, {"outcome", to_string(entry.outcome)},
           {"gateway", std::to_string(entry.gateway)},    {"id", std::to_string(entry.id)},
           {"debit", std::to_string(entry.debit)},        {"credit", std::to_string(entry.credit)},
@@ -133,6 +175,7 @@ class VectorWriter {
     add_wrong_times();
     add_replaced_wardens();
     add_weak_keys();
+    add_format_2();
     Json genesis;
     for (const auto& [name, forge] :
          {std::pair("four", &four_), {"seven", &seven_}, {"recovered", &recovered_}}) {
@@ -185,13 +228,14 @@ class VectorWriter {
     add("half a byte more", "malformed", text + "0");
     add("a byte more", "malformed", text + "00");
     add("another version", "malformed", "keelhold-receipt-2" + text.substr(text.find(':')));
-    add_changed("an unknown kind", "malformed", [](Receipt& r) { r.proven.entry.kind = EntryKind{7}; });
+    add_changed("an unknown kind", "malformed",
+                [](Receipt& r) { std::get<JournalEntry>(r.proven.entry).kind = EntryKind{7}; });
     add("from before a recovery", "other_cluster", four_.good())["genesis"] = "recovered";
   }
 
   void add_wrong_entries() {
     const char* flaw = "not_in_journal";
-    add_changed("another amount", flaw, [](Receipt& r) { --r.proven.entry.amount; });
+    add_changed("another amount", flaw, [](Receipt& r) { --std::get<JournalEntry>(r.proven.entry).amount; });
     add_changed("another position", flaw, [](Receipt& r) { r.proven.position = 4; });
     add_changed("a position beyond the end", flaw, [](Receipt& r) { r.proven.position += 16; });
     add_changed("a short path", flaw, [](Receipt& r) { r.proven.path.pop_back(); });
@@ -199,7 +243,7 @@ class VectorWriter {
     add_changed("a journal of the forger's own", "not_attested", [](Receipt& r) {
       r.proven = {0, r.proven.entry, {}};
       r.attested.header.journal_size = 1;
-      r.attested.header.journal_root = digest_of(r.proven.entry);
+      r.attested.header.journal_root = leaf_of(r.proven.entry).value();
     });
   }
 
@@ -247,6 +291,8 @@ class VectorWriter {
     add_signed_by("a new warden that one operator appointed twice", flaw, under(four_.appoint(list, {0, 0})));
     add_signed_by("a new warden that a stranger helped appoint", flaw, under(four_.appoint(list, {0, 3})));
     add_signed_by("a new warden of another cluster", flaw, under(recovered_.appoint(list)));
+    add_signed_by("a new warden that resumes an old replica", "proved", under(wardens, 0));
+    add_signed_by("an old warden that shows its successor's list", flaw, four_.endorse({.wardens = wardens}));
     add_signed_by("a new warden that claims a later term", flaw, under(wardens, 2));
     add_signed_by("an old warden that claims the next term", flaw,
                   four_.endorse({.incarnation = start_of_term(1)}));
@@ -291,7 +337,34 @@ class VectorWriter {
     }
   }
 
+  void add_format_2() {
+    const auto add_view = [&](const char* name, const char* verdict,
+                              const std::function<void(EntryView&)>& change) {
+      Receipt receipt = new_.good();
+      change(std::get<EntryView>(receipt.proven.entry));
+      add(name, verdict, receipt);
+    };
+    add("format 2: a transfer with texts, as its payer sees it", "proved", new_.good());
+    add_view("format 2: as its payee sees it", "proved",
+             [](EntryView& v) { v = view_of(new_entry_at(5), 2).value(); });
+    add_view("format 2: both sides sealed", "proved",
+             [](EntryView& v) { v = view_of(new_entry_at(5), {}).value(); });
+    add("format 2: void ids", "proved", new_.good(1));
+    add("format 2: a decline", "proved", new_.good(2));
+    add("format 2: a hold", "proved", new_.good(6));
+    add("format 2: a plain transfer", "proved", new_.good(journal_size - 1));
+    const std::string text = to_text(new_.good());
+    add("format 2: called format 1", "malformed", "keelhold-receipt-1" + text.substr(text.find(':')));
+    add("format 2: called format 3", "malformed", "keelhold-receipt-3" + text.substr(text.find(':')));
+    const char* flaw = "not_in_journal";
+    add_view("format 2: another amount", flaw, [](EntryView& v) { --v.head.amount; });
+    add_view("format 2: another id", flaw, [](EntryView& v) { ++std::get<1>(v.first).side.id; });
+    add_view("format 2: another seal", flaw, [](EntryView& v) { std::get<Seal>(v.second)[0] ^= 1; });
+    add_view("format 2: another text", flaw, [](EntryView& v) { v.tail.back() ^= 1; });
+  }
+
   Forge four_{genesis_of(4)};
+  Forge new_{genesis_of(4), 2};
   Forge seven_{genesis_of(7)};
   Forge recovered_{genesis_of(4, Descent{.origin = four_.cluster().id(),
                                          .survivors = {0, 2},

@@ -8,10 +8,7 @@ namespace keelhold::fakes {
 namespace {
 
 bool pays(const ToDoor& message) {
-  const auto* submit = std::get_if<Submit>(&message);
-  const auto is_transfer = [](const Operation& one) { return std::holds_alternative<Transfer>(one); };
-  return submit != nullptr &&
-         std::ranges::any_of(std::get<GatewayRequest>(submit->request).order.operations, is_transfer);
+  return !body_of(message).calls.empty();
 }
 
 class RefusedPayments : public OneGateway {
@@ -34,7 +31,7 @@ class RefusedPayments : public OneGateway {
 
 TEST_F(RefusedPayments, HoldUpNoRead) {
   refuse_payments();
-  EXPECT_NE(pay({0, 1, 5}, 5s).fate, Fate::decided);
+  EXPECT_NE(pay({0, 1, 5}, 5s).status, PayStatus::decided);
   refusals = 0;
   for (int reads = 0; reads < 20; ++reads) {
     ASSERT_TRUE(read(0, 0, 500ms));
@@ -47,7 +44,7 @@ TEST_F(RefusedPayments, HoldUpNoRead) {
 TEST_F(RefusedPayments, HoldUpNoReadBesideASilentDoor) {
   refuse_payments();
   service.manners[first_seat()].withholds = true;
-  EXPECT_NE(pay({0, 1, 5}, 5s).fate, Fate::decided);
+  EXPECT_NE(pay({0, 1, 5}, 5s).status, PayStatus::decided);
   EXPECT_TRUE(read(0, 0, 33s));
   EXPECT_TRUE(read(0, 0, 500ms)) << "the door that answered did not become the primary";
 }
@@ -57,7 +54,7 @@ TEST_F(RefusedPayments, HoldUpNoReadBesideADoorThatHasNarrowedTheWindow) {
   for (Manners& manners : service.manners) manners.refuses = RefusalReason::busy;
   EXPECT_FALSE(read(0, 0, 1s));
   const Payment payment{0, 1, 5};
-  ASSERT_TRUE(gateway()->transfer({&payment, 1}, in(1h), [](auto /*replies*/) {}));
+  ASSERT_TRUE(gateway().transfer({&payment, 1}, in(1h), [](auto /*replies*/) {}));
   for (Manners& manners : service.manners) manners = {};
   refuse_payments();
   // Whichever door gets the payment first falls silent.
@@ -73,39 +70,39 @@ TEST_F(RefusedPayments, HoldUpNoReadBesideADoorThatHasNarrowedTheWindow) {
   EXPECT_TRUE(read(0, 0, 33s));
 }
 
-TEST_F(RefusedPayments, HoldUpNoLookUpThatWasSignedWithThem) {
-  ASSERT_EQ(pay().fate, Fate::decided);
-  // While there is no room, the two wait for one order.
+TEST_F(RefusedPayments, HoldUpNoLookUpThatWaitedWithThem) {
+  ASSERT_EQ(pay().status, PayStatus::decided);
+  // While there is no room, the two wait together.
   for (Manners& manners : service.manners) manners.refuses = RefusalReason::busy;
   EXPECT_FALSE(read(0, 0, 1s));
   const Payment payment{0, 1, 5};
-  ASSERT_TRUE(gateway()->transfer({&payment, 1}, in(1h), [](auto /*replies*/) {}));
-  std::optional<TransferReply> reply;
-  ASSERT_TRUE(gateway()->look_up(1, in(1min), [&](auto told) { reply = told; }));
+  ASSERT_TRUE(gateway().transfer({&payment, 1}, in(1h), [](auto /*replies*/) {}));
+  std::optional<ReadReply<PlacedEntry>> reply;
+  gateway()->look_up(0, 1, in(1min), [&](auto told) { reply = told; });
   for (Manners& manners : service.manners) manners = {};
   refuse_payments();
-  EXPECT_EQ(await({}, reply).fate, Fate::decided);
+  EXPECT_TRUE(await(reply));
   is_full = false;
-  EXPECT_EQ(pay().fate, Fate::decided);
+  EXPECT_EQ(pay().status, PayStatus::decided);
 }
 
 TEST_F(RefusedPayments, HoldUpNoLookUpThoughOnlyOneSeatsDoorAnswers) {
-  ASSERT_EQ(pay().fate, Fate::decided);
+  ASSERT_EQ(pay().status, PayStatus::decided);
   const Seat honest = first_seat();
   for (Manners& manners : service.manners) manners.refuses = RefusalReason::busy;
   EXPECT_FALSE(read(0, 0, 1s));
   const Payment payment{0, 1, 5};
-  ASSERT_TRUE(gateway()->transfer({&payment, 1}, in(1h), [](auto /*replies*/) {}));
-  std::optional<TransferReply> reply;
-  ASSERT_TRUE(gateway()->look_up(1, in(100s), [&](auto told) { reply = told; }));
+  ASSERT_TRUE(gateway().transfer({&payment, 1}, in(1h), [](auto /*replies*/) {}));
+  std::optional<ReadReply<PlacedEntry>> reply;
+  gateway()->look_up(0, 1, in(100s), [&](auto told) { reply = told; });
   for (Seat seat = 0; seat < 4; ++seat) service.manners[seat] = {.withholds = seat != honest};
   refuse_payments();
-  EXPECT_EQ(await({}, reply).fate, Fate::decided);
+  EXPECT_TRUE(await(reply));
 }
 
 TEST_F(RefusedPayments, AreReportedUntilTheyAreMade) {
   refuse_payments();
-  EXPECT_NE(pay({0, 1, 5}, 2s).fate, Fate::decided);
+  EXPECT_NE(pay({0, 1, 5}, 2s).status, PayStatus::decided);
   EXPECT_FALSE(gateway()->router().are_payments_refused()) << "that may be a short overload";
   run_for(4s);
   EXPECT_TRUE(gateway()->router().are_payments_refused());
@@ -117,22 +114,22 @@ TEST_F(RefusedPayments, AreReportedUntilTheyAreMade) {
 TEST_F(RefusedPayments, AreNotReportedOnOneSeatsWord) {
   service.manners[first_seat()].refuses = RefusalReason::busy;
   service.is_stalled = true;
-  EXPECT_NE(pay({0, 1, 5}, 10s).fate, Fate::decided);
+  EXPECT_NE(pay({0, 1, 5}, 10s).status, PayStatus::decided);
   EXPECT_FALSE(gateway()->router().are_payments_refused());
 }
 
 TEST_F(RefusedPayments, AreMadeOnceDoorsTakeThemThoughReadsNeverStop) {
   refuse_payments();
-  EXPECT_NE(pay({0, 1, 5}, 5s).fate, Fate::decided);
+  EXPECT_NE(pay({0, 1, 5}, 5s).status, PayStatus::decided);
   is_full = false;
   const Time deadline = in(3s);
-  while (service.ledger.accounts()[0].balance == opening_balance && in(0s) < deadline) read(0);
-  EXPECT_EQ(read(0).has_value() ? service.ledger.accounts()[0].balance : 0, opening_balance - 5);
+  while (service.balance_of(0) == opening_balance && in(0s) < deadline) read(0);
+  EXPECT_EQ(read(0).has_value() ? service.balance_of(0) : 0, opening_balance - 5);
 }
 
 TEST_F(RefusedPayments, LetFewReadsPassIfDoorsRefuseThoseToo) {
   for (Manners& manners : service.manners) manners = {.refuses = RefusalReason::busy, .retry_after = 1s};
-  EXPECT_NE(pay({0, 1, 5}, 5s).fate, Fate::decided);
+  EXPECT_NE(pay({0, 1, 5}, 5s).status, PayStatus::decided);
   std::ranges::fill(service.submits, 0);
   for (int reads = 0; reads < 100; ++reads) EXPECT_FALSE(read(0, 0, 100ms));
   // In these 10 s the payment and one read each go out about once a second, and the search sends copies.

@@ -139,11 +139,13 @@ TEST_F(CachedKeys, TwoProcessesShareADirectoryWithoutFillingIt) {
 
 TEST_F(CachedKeys, AKeyLasts31DaysByBothClocks) {
   pay_more(20);
-  move_clocks(days{31} - 1min, days{31} - 1min);
-  pay_more(20);
+  for (int day = 0; day < 31; ++day) {
+    move_clocks(days{1} - 10s, days{1} - 10s);
+    pay_more(1);
+  }
   expect_all_remembered();
   move_clocks(days{5}, 0s);
-  pay_more(20);
+  pay_more(9);
   expect_all_remembered();
   options.skew -= days{5};
   world.ledger_skew += days{5};
@@ -152,11 +154,30 @@ TEST_F(CachedKeys, AKeyLasts31DaysByBothClocks) {
 
   const std::vector<std::string> names = files.names();
   move_clocks(days{5}, 0s);
-  EXPECT_EQ(process->payer.cache()->begin(), 20U);
-  EXPECT_LT(files.names().size(), names.size());
   EXPECT_EQ(process->pay(request_of(key(0), 7)).result.id, 61U);
   EXPECT_EQ(process->pay(request_of(key(0), 7)).result.id, 61U);
   EXPECT_EQ(process->pay(request_of(key(20))).result.id, 21U);
+  // A file has up to four days.
+  for (int day = 0; day < 5; ++day) {
+    move_clocks(days{1}, days{1});
+    pay_more(1);
+  }
+  EXPECT_GE(process->payer.cache()->begin(), 20U);
+  EXPECT_FALSE(std::ranges::includes(files.names(), names));
+}
+
+// W412
+TEST_F(CachedKeys, ALeapOfEveryClockExpiresNone) {
+  pay_more(25);
+  move_clocks(days{234}, days{234});
+  expect_all_remembered();
+  for (int round = 0; round < 6; ++round) {
+    process.reset();
+    if (round % 2 == 1) files.wipe();
+    start();
+    if (round >= 2) pay_more(15);
+    expect_all_remembered();
+  }
 }
 
 TEST_F(CachedKeys, AnOldOutboxsKeyNeverExpires) {

@@ -48,7 +48,8 @@ class FaultRun {
   void start(std::size_t machine) {
     ProcessOptions options{.signer = machine == 2 ? 3U : 0U, .skew = random_.between(-20s, 20s)};
     options.payer.files = {random_.between(1, 12), random_.between(10ms, 1s)};
-    processes_[machine].emplace(world_, &disk(machine), options);
+    if (random_.percent(30)) options.payer.reach = random_.between(1s, 2min);
+    processes_[machine].emplace(world_, random_.percent(20) ? nullptr : &disk(machine), options);
     processes_[machine]->max_in_flight = random_.between(1, 8);
   }
 
@@ -123,7 +124,10 @@ class FaultRun {
       thefts_.insert(std::get<MakeTransfer>(theft).reference);
       return send(machine, {.key = fmt::format("theft-{}", marks_), .operations = {theft}});
     }
-    if (random_.percent(15)) return send(machine, {.operations = {marked_transfer()}});
+    if (random_.percent(15)) {
+      const CallOperation once = marked_transfer();
+      return send(machine, {.key = dated_key(world_.scheduler.now(), {1, marks_}), .operations = {once}});
+    }
     if (requests_.empty() || random_.percent(35)) {
       const Time date = world_.scheduler.now() + random_.between(-90s, 90s);
       std::vector<CallOperation> operations = random_operations();
@@ -150,10 +154,10 @@ class FaultRun {
   void finish() {
     world_.scheduler.run_for(2min);
     for (std::optional<PayerProcess>& process : processes_) {
-      process->warm_up();
+      ASSERT_FALSE(process->payer.refusal());
       for (const PayRequest& request : requests_) {
         record_.push_back({request, process->pay(request, 2min)});
-        ASSERT_LE(record_.back().answer.status, PayStatus::already_decided) << *request.key;
+        ASSERT_LE(record_.back().answer.status, PayStatus::already_decided) << request.key;
       }
     }
     world_.scheduler.run_for(1min);
@@ -163,8 +167,8 @@ class FaultRun {
     const auto& [request, answer] = told;
     ASSERT_NE(answer.status, PayStatus::malformed);
     if (answer.status > PayStatus::already_decided) return;
-    SCOPED_TRACE(request.key.value_or("a fresh key"));
-    const Position position = request.key ? world_.calls_with(*request.key).at(0) : answer.result.position;
+    SCOPED_TRACE(request.key);
+    const Position position = world_.calls_with(request.key).at(0);
     const Entry first = world_.ledger->entry(position);
     std::vector<CallOperation> operations;
     for (u16 index = 0; index < first.first.count; ++index) {
@@ -177,7 +181,6 @@ class FaultRun {
                                : request.operations == cancellation ? PayStatus::already_decided
                                                                     : PayStatus::other_contents;
     ASSERT_EQ(answer.status, expected);
-    ASSERT_TRUE(request.key || is_same);
     if (expected > PayStatus::discarded) return;
     const CallResult& result = answer.result;
     ASSERT_EQ(std::tie(result.id, result.position, result.count, result.time),

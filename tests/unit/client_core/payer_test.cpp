@@ -18,6 +18,14 @@ struct Rig {
   PayerProcess process;
 };
 
+// As `bench` has it.
+ProcessOptions only_new_keys() {
+  ProcessOptions options;
+  options.payer.reach = max_key_lead + 1s;
+  options.payer.has_only_new_keys = true;
+  return options;
+}
+
 PayRequest cancellation_of(std::string key) {
   return {.key = std::move(key), .operations = {CancelKey{}}};
 }
@@ -41,7 +49,7 @@ TEST(Paying, ARetryGetsTheFirstResultForEveryKindOfCall) {
           SetAccountState{6, AccountState::frozen}}},
         {"longest", false, std::vector(1000, transfer_of(1))}};
     for (const PayRequest& request : requests) {
-      SCOPED_TRACE(*request.key);
+      SCOPED_TRACE(request.key);
       const PayAnswer first = rig.process.pay(request);
       ASSERT_EQ(first.status, PayStatus::decided);
       EXPECT_FALSE(first.is_replay);
@@ -51,7 +59,7 @@ TEST(Paying, ARetryGetsTheFirstResultForEveryKindOfCall) {
         EXPECT_EQ(again.result, first.result);
         EXPECT_TRUE(again.is_replay);
       }
-      EXPECT_EQ(rig.world.calls_with(*request.key), std::vector{first.result.position});
+      EXPECT_EQ(rig.world.calls_with(request.key), std::vector{first.result.position});
     }
   }
 }
@@ -105,11 +113,11 @@ TEST(Paying, AKeyThatIsReadWhileItsCallWaitsIsNotPaidAgain) {
 
 TEST(Paying, ACopyThatIsBehindStillTellsOfThePayment) {
   Rig rig(0);
-  PayerProcess cacheless(rig.world, nullptr);
-  cacheless.meet_cluster();
+  PayerProcess diskless(rig.world, nullptr, only_new_keys());
+  diskless.meet_cluster();
   rig.world.fill(2500);
   rig.world.doors.loses_first_result = true;
-  const PayAnswer fresh = cacheless.pay({.operations = {transfer_of(1)}});
+  const PayAnswer fresh = diskless.pay(request_of("fresh"));
   EXPECT_EQ(fresh.status, PayStatus::decided);
   EXPECT_EQ(fresh.result.id, 2501U);
   const PayAnswer keyed = rig.process.pay(request_of("key"));
@@ -120,17 +128,16 @@ TEST(Paying, ACopyThatIsBehindStillTellsOfThePayment) {
 
 TEST(Paying, AFreshKeyGainsNothingFromAScanThatBeganAfterIt) {
   PayerWorld world(0);
-  PayerProcess process(world, nullptr);
+  PayerProcess process(world, nullptr, only_new_keys());
   process.meet_cluster();
-  const PayRequest fresh{.operations = {transfer_of(1)}};
   world.doors.loses_first_result = true;
-  const Reply first = process.begin(fresh);
+  const Reply first = process.begin(request_of("first"));
   process.run_for(10ms);
   world.doors.loses_first_result = false;
-  ASSERT_EQ(process.pay(fresh).result.id, 2U);
+  ASSERT_EQ(process.pay(request_of("second")).result.id, 2U);
   world.fill(1);
   process.withholds_pages = true;
-  const Reply last = process.begin(fresh);
+  const Reply last = process.begin(request_of("last"));
   process.run_for(100ms);
   process.withholds_pages = false;
   EXPECT_EQ(process.wait_for(first).result.id, 1U);
@@ -187,7 +194,7 @@ TEST(Paying, NothingWaitsForTheFirstAnswerOrForARevocationToEnd) {
   world.revoke(0);
   MemoryFiles files;
   PayerProcess process(world, &files);
-  EXPECT_EQ(process.pay({.operations = {transfer_of(1)}}).status, PayStatus::not_ready);
+  EXPECT_EQ(process.pay(request_of("fresh")).status, PayStatus::not_ready);
   process.meet_cluster();
   EXPECT_EQ(process.pay(request_of("key")).status, PayStatus::not_admitted);
   world.admit(0);
@@ -241,6 +248,72 @@ TEST(Paying, BadAndExcessRequestsAreRefusedAtOnceAndUseNoKey) {
   EXPECT_EQ(rig.process.pay(request_of("key")).result.id, 4U);
 }
 
+TEST(Paying, ACallThatWaitedInLineForLongerThanTheRingLastsIsSentOnce) {
+  Rig rig(0);
+  rig.process.max_in_flight = 1;
+  std::vector<Reply> replies(10);
+  for (std::size_t key = 0; key < replies.size(); ++key)
+    replies[key] = rig.process.begin({std::to_string(key), false, std::vector(600, transfer_of(1))});
+  for (const Reply& reply : replies) EXPECT_EQ(rig.process.wait_for(reply).status, PayStatus::decided);
+  EXPECT_EQ(rig.process.commands, replies.size());
+}
+
+TEST(Paying, ACacheInMemoryForgetsOldKeysAndReadsThemAgainOnNeed) {
+  PayerWorld world(0);
+  world.fill(3);
+  PayerProcess process(world, nullptr, only_new_keys());
+  process.meet_cluster();
+  std::vector<PayRequest> requests;
+  for (u64 number = 0; number < 60; ++number) {
+    requests.push_back(request_of(uuid_v7(world.scheduler.now(), number)));
+    ASSERT_EQ(process.pay(requests.back()).result.id, number + 4);
+    process.run_for(10s);
+  }
+  EXPECT_EQ(process.pages, 0U);
+  EXPECT_GT(process.payer.cache()->begin(), 40U);
+
+  requests[0].told_id = 4;
+  EXPECT_EQ(process.pay(requests[0]).result.id, 4U);
+  EXPECT_EQ(process.entries, 1U);
+  requests[1].told_id = 4;
+  EXPECT_EQ(process.pay(requests[1]).status, PayStatus::unknown);
+  requests[1].told_id = 1000;
+  EXPECT_EQ(process.pay(requests[1]).result.id, 5U);
+  EXPECT_EQ(process.pay(requests[2]).result.id, 6U);
+  EXPECT_EQ(world.last_id(), 63U);
+}
+
+TEST(FindingACall, NeedsOnlyTheStartOfItsDigestAndDeniesNoneUntilAllIsRead) {
+  PayerWorld world(0);
+  world.fill(2500);
+  MemoryFiles files;
+  ProcessOptions options;
+  options.payer.reach = max_key_lead;
+  options.payer.files.max_table_keys = 300;
+  world.scheduler.run_for(1h);
+  PayerProcess process(world, &files, options);
+  process.meet_cluster();
+  const auto find = [&](const std::string& key) {
+    std::optional<ReadReply<RecordedCall>> found;
+    const KeyDigest digest = key_digest(TestLedger::ledger_id, test_book, key);
+    process.payer.find(std::bit_cast<std::array<KeyPrefix, 2>>(digest)[0], process.runtime.now() + 5s,
+                       [&](auto reply) { found = std::move(reply); });
+    process.run_for(6s);
+    return found.value().map([](const RecordedCall& call) { return call.result.id; });
+  };
+  EXPECT_EQ(find("filler-7"), 7U);
+  EXPECT_EQ(find("filler-1234"), 1234U);
+  EXPECT_EQ(find("elsewhere"), tl::unexpected(ReadError::not_found));
+  world.pay_directly("elsewhere", {transfer_of(1), transfer_of(2)});
+  EXPECT_EQ(find("elsewhere"), 2501U);
+}
+
+TEST(DatedKeys, OneThatIsMadeHereHasItsDate) {
+  const Time date{1'800'000'000'123ms};
+  EXPECT_EQ(dated_key(date + 999us, {~u64{0}, ~u64{0}}), "01a3185c-507b-7fff-bfff-ffffffffffff");
+  EXPECT_EQ(date_of_key(dated_key(date, {0, 0})), date);
+}
+
 TEST(DatedKeys, ANewPayerPaysThemLongBeforeItHasReadTheBook) {
   PayerWorld world(0);
   world.fill(5000);
@@ -269,6 +342,54 @@ TEST(DatedKeys, APayerThatHasReadNothingLooksAMinuteBeforeTheDate) {
   PayerProcess process(world, &files);
   process.meet_cluster();
   EXPECT_EQ(process.pay(request_of(key)).result, first);
+}
+
+TEST(DatedKeys, OneIsKnownAfterTheTimeWasSetBackAcrossItsDate) {
+  for (const bool is_withheld : {false, true}) {
+    Rig rig(0);
+    PayerWorld& world = rig.world;
+    const std::string key = uuid_v7(world.scheduler.now() + 5min, 1);
+    world.ledger_skew = 5min;
+    CallResult first = world.pay_directly(is_withheld ? "another" : key, {transfer_of(1)});
+    world.ledger_skew = {};
+    world.operate(SetTime{});
+    if (is_withheld) first = world.pay_directly(key, {transfer_of(1)});
+    world.fill(50);
+    world.scheduler.run_for(5min);
+    PayerProcess started_later(world, nullptr);
+    started_later.meet_cluster();
+    EXPECT_EQ(started_later.pay(request_of(key)).result, first);
+    EXPECT_EQ(rig.process.pay(request_of(key)).result, first);
+  }
+}
+
+TEST(DatedKeys, OneThatWasWithheldIsKnownThoughNoEntryHadTheWrongTime) {
+  Rig rig(0);
+  PayerWorld& world = rig.world;
+  const std::string key = uuid_v7(world.scheduler.now() + 5min, 1);
+  world.ledger_skew = 5min;
+  rig.process.run_for(1min);
+  world.ledger_skew = {};
+  world.operate(SetTime{});
+  const CallResult withheld = world.pay_directly(key, {transfer_of(1)});
+  rig.process.run_for(5min);
+  EXPECT_EQ(rig.process.pay(request_of(key)).result, withheld);
+}
+
+TEST(DatedKeys, APayerThatIsNeverIdleLearnsThatTheTimeWasSetBack) {
+  Rig rig(4);
+  PayerWorld& world = rig.world;
+  const std::string key = uuid_v7(world.scheduler.now() + 5min, 1);
+  world.ledger_skew = 5min;
+  world.fill(1);
+  world.ledger_skew = {};
+  world.operate(SetTime{});
+  const CallResult withheld = world.pay_directly(key, {transfer_of(1)});
+  for (int call = 0; call < 60; ++call) {
+    ASSERT_EQ(rig.process.pay(request_of(std::to_string(call))).status, PayStatus::decided);
+    rig.process.run_for(5s);
+  }
+  EXPECT_EQ(rig.process.pay(request_of(key)).result, withheld);
 }
 
 TEST(DatedKeys, NoneIsPaidOverAMinuteEarlyByEitherClock) {

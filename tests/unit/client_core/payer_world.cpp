@@ -102,7 +102,7 @@ PayerProcess::PayerProcess(PayerWorld& world, Files* files, const ProcessOptions
   runtime.drive([this] { return payer.poll(); });
 }
 
-void PayerProcess::send(u64 admissions, const CommandBody& body, OnResult done) {
+void PayerProcess::send(u64 admissions, const CommandBody& body, OnResult done, GivesUp gives_up) {
   Random& random = world_.scheduler.random();
   GatewayCommand command{.gateway = signer_,
                          .key = TestLedger::public_key(signer_),
@@ -118,14 +118,21 @@ void PayerProcess::send(u64 admissions, const CommandBody& body, OnResult done) 
         after, [this, &world = world_, alive = std::weak_ptr(is_alive_), command, waiting, is_answered] {
           const GatewayResult result = world.execute(command);
           if (alive.expired() || !is_answered) return;
-          runtime.post(delay(), [this, waiting, result, time = world.ledger->time()] {
+          runtime.post(delay(), [this, waiting, result,
+                                 header = BlockHeader{.era = world.ledger->state().counters().era,
+                                                      .time = world.ledger->time()}] {
             if (!*waiting) return;
             --in_flight_;
-            std::exchange(*waiting, nullptr)(result, time);
+            std::exchange(*waiting, nullptr)(result, header);
           });
         });
   };
   const Duration first = delay();
+  runtime.post(first, [this, waiting, gives_up = std::move(gives_up)] {
+    if (!*waiting || !gives_up()) return;
+    --in_flight_;
+    *waiting = nullptr;
+  });
   copy(first, !world_.doors.loses_first_result);
   if (world_.doors.loses_first_result) copy(first + 50ms, true);
   while (random.percent(world_.doors.replayed_percent)) copy(delay(), true);
@@ -187,8 +194,7 @@ CallOperation transfer_of(Amount amount) {
 }
 
 std::string uuid_v7(Time date, u64 number) {
-  const auto milliseconds = static_cast<u64>(date.time_since_epoch() / 1ms);
-  return fmt::format("{:08x}-{:04x}-7000-8000-{:012x}", milliseconds >> 16, milliseconds & 0xffff, number);
+  return dated_key(date, {0, number});
 }
 
 }  // namespace keelhold::fakes

@@ -3,6 +3,7 @@
 // Payers of one book, a real ledger, and untrustworthy doors between them.
 
 #include "client/core/book_payer.hpp"
+#include "client/core/dated_key.hpp"
 #include "fakes/fake_runtime.hpp"
 #include "fakes/memory_files.hpp"
 #include "ledger/test_ledger.hpp"
@@ -70,7 +71,7 @@ class PayerProcess final : public LedgerLink {
   PayerProcess(PayerWorld& world, Files* files, const ProcessOptions& options = {});
 
   bool has_room() const override { return in_flight_ < max_in_flight; }
-  void send(u64 admissions, const CommandBody& body, OnResult done) override;
+  void send(u64 admissions, const CommandBody& body, OnResult done, GivesUp gives_up) override;
   void fetch(const BookAfter& start, u16 count, OnPage done) override;
 
   void begin(PayRequest request, Duration timeout, BookPayer::OnAnswer done);

@@ -106,7 +106,7 @@ class Joining : public testing::Test {
   // Empty if it joined.
   std::string refusal() const {
     const Tree before = tree_under(machine.root());
-    const auto joined = join(id, handout, machine);
+    const auto joined = join(id, handout, machine, {}, false);
     if (joined) return "";
     EXPECT_EQ(tree_under(machine.root()), before);
     return joined.error().message;

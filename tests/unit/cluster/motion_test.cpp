@@ -38,7 +38,7 @@ std::vector<Matter> every_kind_of_matter() {
     add_alternatives(matter, kind);
     if (seen.insert(kind).second) matters.push_back(matter);
   }
-  EXPECT_GE(matters.size(), std::variant_size_v<Matter> - 1 + std::variant_size_v<OperatorAction>);
+  EXPECT_GE(matters.size(), std::variant_size_v<Matter> - 1 + std::variant_size_v<NumberedAction>);
   // These have words of their own.
   matters.insert(matters.end(),
                  {Founding{{"allow_no_sandbox = true\n\nname = \"\\\"\n"}}, order_to_spend(7)});

@@ -16,9 +16,12 @@ struct Proposals : testing::Test, Voter {
     return has_prepared(ballot_of(proposal));
   }
 
-  // Whether a proposal is prepared once `change` has been made to it.
+  // Whether a proposal is prepared once `change` has been made to it. Each has a view of its own, since a
+  // proposal that is not prepared may still take its place.
   bool is_prepared_with(const std::function<void(Proposal&)>& change) {
-    Proposal changed = proposal();
+    const View view = ordering->views().view() + seats;
+    deliver(member(0), new_view(view));
+    Proposal changed = proposal(first, view);
     change(changed);
     return is_prepared(changed);
   }
@@ -50,26 +53,23 @@ TEST_F(Proposals, CountOnlyFromTheMemberThatLeadsThisView) {
   EXPECT_TRUE(is_prepared(proposal()));
 }
 
-TEST_F(Proposals, SayNothingThatTheirCertificateDoesNot) {
+TEST_F(Proposals, SayNothingThatTheirProofDoesNot) {
   EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.tips[0].digest[0] ^= 1; }));
   EXPECT_FALSE(
       is_prepared_with([](Proposal& bad) { bad.block.tips.push_back({{2}, {1, 1}, 1, Digest{1}}); }));
-  EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.tips.clear(); }));
-  EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.time += 1us; }));
-  EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.time -= 1us; }));
+  EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.tips.push_back(bad.block.tips[0]); }));
+  EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.time += 1s; }));
+  EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.time -= BlockClock::max_age + 1us; }));
   EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.leader = 3; }));
   EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.deputy = bad.block.leader; }));
   EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.deputy = seats; }));
   EXPECT_TRUE(is_prepared_with([](Proposal& good) { good.block.deputy = seats - 1; }));
 }
 
-TEST_F(Proposals, NeedSummariesFromAQuorumOfMembers) {
-  EXPECT_FALSE(is_prepared_with([](Proposal& bad) {
-    bad.summaries.pop_back();
-    bad.block.tips.clear();
-  }));
+TEST_F(Proposals, NeedSummariesFromFPlusOneMembers) {
+  EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.summaries.pop_back(); }));
   EXPECT_FALSE(is_prepared_with_last_summary_by(member(last - 1)));
-  EXPECT_FALSE(is_prepared_with_last_summary_by(member(0)));
+  EXPECT_FALSE(is_prepared_with_last_summary_by(member(last - f)));
   EXPECT_FALSE(is_prepared_with_last_summary_by(successor(last)));
   EXPECT_FALSE(is_prepared_with_last_summary_by(predecessor(last)));
   EXPECT_FALSE(is_prepared_with_last_summary_by(member(last), [](Summary& bad) { bad.epoch = epoch - 1; }));
@@ -92,13 +92,15 @@ TEST_F(Proposals, NeedSummariesFromAQuorumOfMembers) {
 
 TEST_F(Proposals, NeedEverySummarySignedOrHeardFromItsAuthor) {
   deliver(member(last), sign(member(last), summary()));
-  for (std::size_t index = 0; index < quorum; ++index) {
+  for (std::size_t index = 0; index <= f; ++index) {
     EXPECT_FALSE(is_prepared_with(
         [&](Proposal& bad) { bad.summaries[index] = with_bad_signature(bad.summaries[index]); }));
   }
   const auto is_prepared_if_heard_from = [&](const Identity& sender) {
     return is_prepared_with([&](Proposal& changed) {
-      changed.summaries.back() = with_bad_signature(changed.summaries.back());
+      Summary newer = changed.summaries.back()->summary;
+      ++newer.serial;
+      changed.summaries.back() = with_bad_signature(sign(member(last), newer));
       deliver(sender, changed.summaries.back());
     });
   };
@@ -107,13 +109,12 @@ TEST_F(Proposals, NeedEverySummarySignedOrHeardFromItsAuthor) {
 }
 
 TEST_F(Proposals, NeedSummariesUnderLiveLeases) {
-  Proposal quoted = proposal();
-  quoted.summaries.back() = sign(expiring(last), quoted.summaries.back()->summary);
-  deliver(expiring(last), quoted.summaries.back());
-  EXPECT_TRUE(is_prepared(quoted));
-  settle(short_lease);
-  ++quoted.block.height;
-  EXPECT_FALSE(is_prepared(quoted));
+  for (const Height height : {first, first + 1}) {
+    Proposal quoted = proposal(height);
+    quoted.summaries.back() = sign(expiring(last), quoted.summaries.back()->summary);
+    EXPECT_EQ(is_prepared(quoted), height == first);
+    settle(short_lease);
+  }
 
   EXPECT_TRUE(is_prepared(proposal(first + 2)));
   verifier.learn(keys.replace_warden(last));
@@ -183,6 +184,7 @@ struct Adoption : testing::Test, Voter {
   }
   bool is_adopted(const Ballot& ballot, const Block& block, std::size_t votes = f + 1) {
     for (const Seat seat : std::span(others).first(votes)) prepare_with(member(seat), ballot, block);
+    send_copies(block);
     return has_prepared(ballot_of(ordering->views().view(), block)) || has_prepared(ballot);
   }
 };

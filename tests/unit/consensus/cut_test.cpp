@@ -48,37 +48,6 @@ TEST_F(Cut, NeedsAQuorumInOneRunAndIsItsOpeningUntilThatListsABatch) {
   EXPECT_EQ(tip_of({listing(1, {1}), listing(1, {1}), listing(1, {})}), tip(0, 0));
 }
 
-// The author has seen the first `count` of its batches certified.
-SharedSummary vouching(u8 count, const SharedSummary& listed) {
-  SignedSummary changed = *listed;
-  changed.summary.lanes[0].certified = count;
-  return std::make_shared<const SignedSummary>(changed);
-}
-
-TEST_F(Cut, IsAlsoWhatFPlusOneSeatsHaveSeenCertified) {
-  const SharedSummary listed = listing(1, {1, 2, 3});
-  const SharedSummary third = listing(1, {}, {}, {1, 3});
-  EXPECT_EQ(tip_of({vouching(3, listed), vouching(2, listed), third}), tip(2, 2));
-  EXPECT_EQ(tip_of({vouching(3, listed), vouching(2, listed)}), Tip{}) << "too few to date a block";
-  EXPECT_EQ(tip_of({vouching(3, listed), listed, third}), Tip{});
-  EXPECT_EQ(tip_of({vouching(3, listed), vouching(3, listing(1, {7, 8, 9})), third}), Tip{});
-  EXPECT_EQ(tip_of({vouching(3, listed), vouching(3, listing(1, {1, 2, 3}, {}, {1, 2})), third}), Tip{});
-  EXPECT_EQ(tip_of({vouching(200, listed), vouching(200, listed), third}), Tip{});
-}
-
-TEST_F(Cut, TakesNoWordThatIsMuchLaterThanTheBlock) {
-  const Time old{1h};
-  const auto tip_with_voucher_at = [&](Time time, Time others) {
-    return tip_of({vouching(1, listing(1, {1}, others)), vouching(1, listing(1, {1}, time)),
-                   listing(1, {}, others, {1, 3})});
-  };
-  EXPECT_EQ(tip_with_voucher_at(old + lease_margin, old), tip(1, 1));
-  EXPECT_EQ(tip_with_voucher_at(old + lease_margin + 1us, old), Tip{});
-  // A reminder's times are anybody's until its signatures are checked.
-  EXPECT_EQ(tip_with_voucher_at(Time::max(), Time::min()), Tip{});
-  EXPECT_EQ(tip_with_voucher_at(Time::min(), Time::max()), tip(1, 1));
-}
-
 TEST(Tips, ALaterRunIsBeyondEveryBatchOfAnEarlier) {
   Tips known{tip(9, 9)};
   const Tip opened{{}, {1, 2}};
@@ -95,15 +64,6 @@ TEST_F(Cut, IsNotHiddenByOneSeatsWildClaim) {
             tip(5, 5));
 }
 
-TEST_F(Cut, TimeLiesBetweenHonestClocks) {
-  for (const Time lie : {Time::min(), Time::max()}) {
-    const Time time = agreed_time(
-        keys.cluster(), {listing(1, {}, Time{10s}), listing(1, {}, lie), listing(1, {}, Time{11s})});
-    EXPECT_GE(time, Time{10s});
-    EXPECT_LE(time, Time{11s});
-  }
-}
-
 TEST(DelayGauge, FollowsTheNetworkButNotALiar) {
   const fakes::TestCluster keys;
   DelayGauge gauge(keys.cluster(), 0);
@@ -118,6 +78,36 @@ TEST(DelayGauge, FollowsTheNetworkButNotALiar) {
   EXPECT_EQ(gauge.delay(), 2ms);
   feed(30ms, 0ms);
   EXPECT_EQ(gauge.delay(), 15ms);
+}
+
+TEST(LaneRhythm, TakesTheSameLoadToBeSteadyInLongSlotsAsInShort) {
+  const fakes::TestCluster keys;
+  for (const ClockSlots& slots : {ClockSlots(keys.cluster()), ClockSlots(keys.cluster(), 10ms)}) {
+    for (const Duration gap : {2ms, 4ms}) {
+      LaneRhythm rhythm;
+      Time now(1h);
+      for (int batch = 0; batch < 64; ++batch) rhythm.on_batch(slots, now += gap, 1);
+      EXPECT_EQ(rhythm.is_steady(slots, now), gap == 2ms);
+    }
+  }
+}
+
+TEST(DelayGauge, ALongDelayKeepsSlotsLongForTenSeconds) {
+  const fakes::TestCluster keys;
+  DelayGauge gauge(keys.cluster(), 0);
+  const auto slot_after = [&](Duration time, Duration honest) {
+    for (; time > 0s; time -= beat) {
+      gauge.on_ping();
+      for (const Seat seat : {1, 2}) gauge.on_sample(seat, honest);
+      gauge.on_sample(3, 1h);
+    }
+    return ClockSlots(keys.cluster(), gauge.delay()).length();
+  };
+  EXPECT_EQ(slot_after(1s, 1ms), 2ms);
+  EXPECT_EQ(slot_after(1s, 2ms), 4ms);
+  EXPECT_EQ(slot_after(9s, 1ms), 4ms);
+  EXPECT_EQ(slot_after(2s, 1ms), 2ms);
+  EXPECT_EQ(gauge.delay(), 1ms);
 }
 
 }  // namespace

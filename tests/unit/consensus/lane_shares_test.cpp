@@ -14,8 +14,7 @@ namespace {
 std::vector<u64> carried(const std::vector<u64>& offered, std::size_t transfers_in_each = 1) {
   const fakes::TestCluster keys({.seats = static_cast<Seat>(offered.size())});
   LaneShares shares(keys.cluster());
-  const Request request =
-      GatewayRequest{{.operations = std::vector<Operation>(transfers_in_each, Transfer{})}};
+  const Request request = fakes::unsigned_request(transfers_in_each);
   std::vector<u64> done(offered.size());
   for (u64 step = 1; step <= 1000; ++step) {
     shares.advance_to(Time(1h) + step * 1ms);
@@ -27,6 +26,54 @@ std::vector<u64> carried(const std::vector<u64>& offered, std::size_t transfers_
     }
   }
   return done;
+}
+
+// The same for three seconds, of which the last is returned. `paid_percent` of the requests pay, 20 ms later.
+std::vector<u64> carried_when_paid(const std::vector<u64>& offered, u64 paid_percent,
+                                   u32 transfers_in_each = 1) {
+  const fakes::TestCluster keys({.seats = static_cast<Seat>(offered.size())});
+  LaneShares shares(keys.cluster());
+  const Request request = fakes::unsigned_request(transfers_in_each);
+  std::vector<std::vector<u64>> done(1, std::vector<u64>(offered.size()));
+  for (u64 step = 1; step <= 3000; ++step) {
+    shares.advance_to(Time(1h) + step * 1ms);
+    done.push_back(done.back());
+    for (Seat lane = 0; lane < keys.cluster().seats(); ++lane) {
+      const auto paid_by = [&](u64 at) { return at < 20 ? 0 : done[at - 20][lane] * paid_percent / 100; };
+      const auto paid = static_cast<u32>(paid_by(step) - paid_by(step - 1));
+      shares.on_paid(lane, {paid, paid * transfers_in_each});
+      if (!shares.has_room(lane)) continue;
+      const u64 count = offered[lane] * step / 1000 - offered[lane] * (step - 1) / 1000;
+      shares.charge(Batch({.lane = {lane}}, std::vector(count, request)));
+      done.back()[lane] += count;
+    }
+  }
+  std::ranges::transform(done[3000], done[2000], done[0].begin(), std::minus());
+  return done[0];
+}
+
+TEST(LaneShares, PaymentsAreNotHeldBackHoweverUnevenlyTheyCome) {
+  for (const std::vector<u64>& offered : {std::vector<u64>{70'000, 70'000, 70'000, 70'000},
+                                          {130'000, 5000, 5000, 0},
+                                          {90'000, 60'000, 50'000, 40'000, 40'000, 0, 0}}) {
+    EXPECT_EQ(carried_when_paid(offered, 85), offered);
+  }
+}
+
+TEST(LaneShares, NorIsAPayoutThroughOneSeat) {
+  const std::vector<u64> offered{500, 0, 0, 0};
+  EXPECT_EQ(carried_when_paid(offered, 100, 1000), offered);
+}
+
+TEST(LaneShares, AFewPaymentsBuyNoFlood) {
+  for (const u64 done : carried_when_paid({300'000, 300'000, 0, 0}, 20)) EXPECT_LT(done, 55'000U);
+}
+
+TEST(LaneShares, PaymentsTooStayBelowWhatALaggardFetchesAndExecutes) {
+  constexpr u64 ceiling = limits::ordered_bytes_per_microsecond * 1'000'000 / limits::least_request_bytes;
+  const std::vector<u64> done = carried_when_paid(std::vector<u64>(7, 200'000), 100);
+  EXPECT_LT(std::reduce(done.begin(), done.end()), ceiling * 11 / 10);
+  EXPECT_LT(carried_when_paid({300'000, 0, 0, 0}, 100)[0], ceiling * 6 / 10);
 }
 
 // Right up to the ceiling, and however unevenly the rule for shares allows.
@@ -70,7 +117,7 @@ TEST(LaneShares, LanesThatFloodTogetherMeetTheCeiling) {
 TEST(LaneShares, AllSeatsTogetherStayBelowWhatALaggardFetches) {
   const fakes::TestCluster keys({.seats = 7});
   LaneShares shares(keys.cluster());
-  const Request full = GatewayRequest{{.operations = std::vector<Operation>(1000, Transfer{})}};
+  const Request full = fakes::unsigned_request(1000);
   std::size_t bytes = 0;
   std::vector<Batch> floods;
   for (Seat seat = 0; seat < 7; ++seat)
@@ -103,8 +150,8 @@ TEST(LaneShares, FLanesGetLittleMoreThanTheBusiestOfTheRest) {
 TEST(LaneShares, OthersSingleTransfersBuyALaneNoFloodOfOperations) {
   const fakes::TestCluster keys;
   LaneShares shares(keys.cluster());
-  const Request single = GatewayRequest{{.operations = {Transfer{}}}};
-  const Request heavy = GatewayRequest{{.operations = std::vector<Operation>(1000, ReadNextId{})}};
+  const Request single = fakes::unsigned_request(1);
+  const Request heavy = fakes::unsigned_request(0, 1000);
   u64 operations = 0;
   for (u64 step = 1; step <= 1000; ++step) {
     shares.advance_to(Time(1h) + step * 1ms);

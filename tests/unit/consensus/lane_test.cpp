@@ -12,7 +12,7 @@ Tip opening(u32 attempt = 1) {
 }
 
 SharedBatch batch_after(const Tip& parent, GatewayId mark = 1) {
-  return make_batch(header_after({}, parent), {GatewayRequest{{mark}}});
+  return make_batch(header_after({}, parent), {GatewayRequest{{.gateway = mark}}});
 }
 
 struct OneLane : testing::Test {
@@ -37,11 +37,11 @@ TEST_F(OneLane, TakesADecidedRivalFromAnyoneTopDown) {
   ASSERT_TRUE(takes(batch_after(opening(), 1)));
   const SharedBatch lower = batch_after(opening(), 2);
   const SharedBatch upper = batch_after(lower->tip(), 2);
-  lane.on_decided(upper->tip(), {});
+  lane.vouch_for(upper->tip(), {}, {});
   lane.fill_gap(batch_after(lower->tip(), 3), now);
-  ASSERT_TRUE(lane.gaps().contains(upper->id()));
+  ASSERT_TRUE(lane.gaps().contains({upper->id(), upper->digest()}));
   lane.fill_gap(upper, now);
-  ASSERT_TRUE(lane.gaps().contains(lower->id()));
+  ASSERT_TRUE(lane.gaps().contains({lower->id(), lower->digest()}));
   lane.fill_gap(lower, now);
   EXPECT_TRUE(lane.gaps().empty());
   EXPECT_NE(lane.find(lower->tip()), nullptr);

@@ -13,7 +13,7 @@ using Batches = std::vector<SharedBatch>;
 
 struct Writing : testing::Test, fakes::FakeProcess {
   SharedBatch add(bool is_forged = false) {
-    GatewayRequest request = keys.request(0, {ReadNextId{}});
+    GatewayRequest request = keys.read_request(0, {ReadMember{}});
     request.signature[0] ^= is_forged ? 1 : 0;
     return writer.add({request});
   }

@@ -1,4 +1,4 @@
-// A summary that lists a batch promises that it is on this disk, authentic, and the only one of its number.
+// A summary that lists a batch promises that it is held here, and authentic.
 
 #include <gtest/gtest.h>
 
@@ -16,7 +16,7 @@ struct Summarising : testing::Test, Voter {
     return has_listed(batch);
   }
 
-  GatewayRequest honest() { return keys.request(0, {ReadNextId{}}); }
+  GatewayRequest honest() { return keys.read_request(0, {ReadMember{}}); }
   GatewayRequest forged() {
     GatewayRequest request = honest();
     request.signature[0] ^= 1;
@@ -40,7 +40,7 @@ struct Summarising : testing::Test, Voter {
   GatewayRequest tagged(GatewayRequest request, Seat seat = own_seat) const {
     const auto key = derive_tag_key(cluster, keys.gateway_key(0), identity.key.public_key());
     request.tags.resize(seats);
-    request.tags[seat] = tag_of(key.value(), digest_of(request.order));
+    request.tags[seat] = tag_of(key.value(), digest_of(request.command));
     return request;
   }
   void derive_tag_keys() {
@@ -53,14 +53,6 @@ TEST_F(Summarising, ListsABatchOnlyFromItsLanesOwner) {
   const SharedBatch batch = batch_after(epoch, opening(lane));
   for (const Identity& sender : {member(2), successor(lane), predecessor(lane), vault(lane), door(lane, 1)})
     EXPECT_FALSE(is_listed(batch, sender));
-  EXPECT_TRUE(is_listed(batch));
-}
-
-TEST_F(Summarising, ListsABatchOnlyOnceItIsSynced) {
-  const SharedBatch batch = batch_after(epoch, opening(lane));
-  outlet.hold_syncs();
-  EXPECT_FALSE(is_listed(batch));
-  outlet.sync();
   EXPECT_TRUE(is_listed(batch));
 }
 
@@ -101,6 +93,19 @@ TEST_F(Summarising, HoldsNoMoreForASeatThatRunsMoreDoorsAndStillServesEachLane) 
   EXPECT_TRUE(is_well_formed(cluster, outlet.sent<SharedSummary>().back()->summary));
 }
 
+TEST_F(Summarising, ASteadyLaneStaysSoInTheNextEpochUntilItFallsQuiet) {
+  for (Tip end = opening(lane); end.number < limits::seat_batches; settle(1500us)) {
+    const SharedBatch batch = batch_after(epoch, end);
+    ordering->on_message(member(lane).lease, batch);
+    end = batch->tip();
+  }
+  Ordering next(process, outlet.queue, {epoch + 1, start, terms.roster}, start, {});
+  next.go_on_from(*ordering);
+  EXPECT_TRUE(next.lanes().has_steady_lane());
+  settle(beat);
+  EXPECT_FALSE(next.lanes().has_steady_lane());
+}
+
 TEST_F(Summarising, ListsOnlyAnUnbrokenChain) {
   const SharedBatch batch = batch_after(epoch, opening(lane));
   ASSERT_TRUE(is_listed(batch));
@@ -131,12 +136,12 @@ TEST_F(Summarising, SurvivesEveryIndexThatIsOutOfRange) {
   ordering->lanes().on_decided({.epoch = epoch, .height = first, .tips = {nowhere}});
   ordering->restore(first_in(seats, {honest()}));
   EXPECT_EQ(ordering->lanes().find(first_in(seats, {honest()})->tip()), nullptr);
-  EXPECT_TRUE(ordering->lanes().is_all_within({}));
+  EXPECT_TRUE(ordering->lanes().all().empty());
   deliver(member(2), sign(member(2), Summary{.epoch = epoch, .lanes = {{nowhere.lane}}}));
   SignedBallot shown{ballot_of(lock()), {member(0).lease}};
   shown.endorsement.lease.terms.seat = seats;
   deliver(member(4), shown);
-  EXPECT_TRUE(is_listed(batch_after(epoch, opening(lane))));
+  EXPECT_TRUE(is_listed(batch_after(epoch, opening(2))));
 }
 
 TEST_F(Summarising, NeverListsTwoBatchesUnderOneNumberEvenAcrossRestarts) {
@@ -151,8 +156,8 @@ TEST_F(Summarising, NeverListsTwoBatchesUnderOneNumberEvenAcrossRestarts) {
 }
 
 TEST_F(Summarising, ListsNoBatchThatIsOverALimit) {
-  const Request large = keys.request(0, std::vector<Operation>(limits::operations_per_request, Transfer{}));
-  const Request many = keys.request(0, std::vector<Operation>(limits::operations_per_request, ReadNextId{}));
+  const Request large = keys.request(0, std::vector<CallOperation>(limits::operations_per_request));
+  const Request many = keys.read_request(0, std::vector<LedgerRead>(limits::operations_per_request));
   const std::size_t most = limits::batch_operations / limits::operations_per_request;
   std::vector<Request> long_batch(most, large);
   long_batch.resize(most + 200, honest());
@@ -176,7 +181,7 @@ TEST_F(Summarising, ListsNothingAtOrAfterAForgeryWhereverItHides) {
 }
 
 TEST_F(Summarising, ListsNoForgedOrderOfAnOperatorOrAWarden) {
-  OperatorRequest funding = keys.request(OperatorOrder{1, FundAccount{0, 5}});
+  NumberedRequest funding = keys.request(numbered_command(1, FundAccount{0, 5}));
   funding.signatures.pop_back();
   HandoverRequest handover = keys.request(HandoverOrder{4, {2}, {3}});
   handover.signature[0] ^= 1;
@@ -241,15 +246,15 @@ TEST_F(Summarising, KeepsWhatItListedOfASupersededRunEvenAcrossRestarts) {
 TEST_F(Summarising, ATagStandsInForASignatureOnlyForItsOwnOrderSeatAndKey) {
   derive_tag_keys();
   GatewayRequest changed = tagged(forged());
-  ++changed.order.floor;
+  ++changed.command.admissions;
   GatewayRequest in_anothers_name = honest();
-  in_anothers_name.order.key = keys.gateway_key(1).public_key();
+  in_anothers_name.command.key = keys.gateway_key(1).public_key();
   GatewayRequest half_right = tagged(forged());
   half_right.tags[own_seat].back() ^= 1;
   GatewayRequest empty = forged();
-  empty.order.operations.clear();
+  empty.command.operations = 0;
   const auto authenticates = [&](const GatewayRequest& request) {
-    return tag_keys.authenticates(request, digest_of(request.order));
+    return tag_keys.authenticates(request, digest_of(request.command));
   };
   for (const GatewayRequest& bad :
        {forged(), changed, tagged(in_anothers_name), half_right, tagged(empty), tagged(forged(), 0)}) {
@@ -265,18 +270,16 @@ TEST_F(Summarising, AClosedEpochTakesNoMoreBatches) {
   EXPECT_FALSE(is_listed(batch_after(epoch, opening(lane))));
 }
 
-TEST_F(Summarising, CertifiesOnlyWhatAQuorumListsAndAgreesOnAnHonestTime) {
+TEST_F(Summarising, CertifiesOnlyWhatAQuorumLists) {
   const SharedBatch batch = batch_after(epoch, opening(lane));
   const SharedBatch rival = batch_after(epoch, opening(lane));
   for (const Seat listing : {Seat{quorum - 1}, quorum}) {
     Summaries summaries;
     for (Seat seat = 0; seat < seats; ++seat) {
       Summary one = summary({seat < listing ? batch : rival});
-      one.time += seat * 1s;
       summaries.push_back(sign(member(seat), one));
     }
     EXPECT_EQ(certified_tips(cluster, summaries), Tips{listing == quorum ? batch->tip() : opening(lane)});
-    EXPECT_EQ(agreed_time(cluster, summaries), fakes::start_of_time + (seats - 1 - f) * 1s);
   }
 }
 

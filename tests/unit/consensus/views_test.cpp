@@ -268,8 +268,8 @@ TEST_F(NewLeaders, WaitForASeatThatIsHeardRatherThanUseALeaseThatIsEnding) {
 
 TEST_F(NewLeaders, ProposeOnlyAboveWhatIsCarriedOver) {
   const Block locked = proposal().block;
-  for (const SharedSummary& summary : proposal().summaries)
-    deliver(member(summary->endorsement.seat()), summary);
+  const Summary listing = proposal().summaries.front()->summary;
+  for (const Seat seat : others) deliver(member(seat), sign(member(seat), listing));
   EXPECT_TRUE(outlet.sent<Proposal>().empty());
   ASSERT_TRUE(leads_after(member(4), sign(member(4), {epoch, own_view, {lock_of({}, locked)}})));
   EXPECT_TRUE(has_prepared(ballot_of(own_view, locked)));

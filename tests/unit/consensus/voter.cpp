@@ -50,17 +50,26 @@ SharedSummary Voter::sign(const Identity& author, const Summary& summary) const 
 
 Proposal Voter::proposal(Height height, View view) {
   const SharedBatch batch = batch_after(epoch, opening(0));
-  Proposal proposal{view,
-                    {epoch, height, fakes::start_of_time, terms.leader_of(view), terms.leader_of(view + 1)}};
+  Proposal proposal{view, {epoch, height, runtime.now(), terms.leader_of(view), terms.leader_of(view + 1)}};
   proposal.block.tips = {batch->tip()};
-  for (const Seat seat : others) proposal.summaries.push_back(sign(member(seat), summary({batch})));
+  proposed_batches[batch->digest()] = batch;
+  for (const Seat seat : std::span(others).last(f + 1))
+    proposal.summaries.push_back(sign(member(seat), summary({batch})));
   return proposal;
 }
 
 void Voter::propose(Proposal proposal, const std::optional<Identity>& from) {
   const Identity sender = from.value_or(member(terms.leader_of(proposal.view)));
-  proposal.signature = endorse(sender, ballot_of(proposal)).signature;
+  proposal.signature =
+      sender.endorse(cluster, SignedBallot{ballot_of(proposal), {}, proposal.is_vote}.subject()).signature;
   deliver(sender, proposal);
+  send_copies(proposal.block);
+}
+
+void Voter::send_copies(const Block& block) {
+  for (const Tip& tip : block.tips) {
+    if (proposed_batches.contains(tip.digest)) deliver(member(last), proposed_batches.at(tip.digest));
+  }
 }
 
 void Voter::prepare(const Identity& from, const Ballot& ballot) {

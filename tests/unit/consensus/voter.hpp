@@ -27,10 +27,12 @@ struct Voter : fakes::FakeProcess {
   Summary summary(const std::vector<SharedBatch>& batches = {}) const;
   SharedSummary sign(const Identity& author, const Summary& summary) const;
 
-  // A valid one, for a block that takes in a new batch. So no two are alike.
+  // A valid one, for a block that takes in a new batch. So no two are alike. Its proof ends with the last
+  // seat.
   Proposal proposal(Height height = first, View view = {});
-  // Signed and sent by the view's leader, or by `from`.
+  // Signed and sent by the view's leader, or by `from`, and followed by a copy of its batch.
   void propose(Proposal proposal, const std::optional<Identity>& from = std::nullopt);
+  void send_copies(const Block& block);
   void prepare(const Identity& from, const Ballot& ballot);
   // Proposes a new block, and has all the others prepare it.
   Proposal lock(Height height = first, View view = {});
@@ -52,6 +54,7 @@ struct Voter : fakes::FakeProcess {
   EpochTerms terms{epoch, start, Roster(seats, incarnation)};
   fakes::FakeOutlet outlet;
   std::optional<Ordering> ordering;
+  std::map<Digest, SharedBatch> proposed_batches;
 };
 
 inline Ballot ballot_of(const Proposal& proposal) {

@@ -13,7 +13,7 @@ constexpr std::size_t buffered_messages_max = 64;
 
 // A door checks no gateway's signature, so any bytes will do.
 PublicKey key_of(GatewayId gateway) {
-  return digest_of(Result{.operations = {{.position = gateway}}});
+  return sha256({encode(gateway)});
 }
 
 }  // namespace
@@ -44,14 +44,8 @@ BusyDoor::BusyDoor() {
   }
   KEELHOLD_ASSERT(door.report().serving);
   deliver(member(own_seat), ClusterNews{.quorum_delay = 1500us});
-  hint_at_cuts();
   for (GatewayId gateway = 0; gateway < members * gateways_per_member; ++gateway) connection_of(gateway);
   settle(3s);
-}
-
-void BusyDoor::hint_at_cuts() {
-  door.on_peer_message(link(signers_[own_seat]), CutNow{});
-  runtime.post(1ms, [this] { hint_at_cuts(); });
 }
 
 void BusyDoor::work(Duration duration) {
@@ -60,19 +54,19 @@ void BusyDoor::work(Duration duration) {
 
 // The gateways
 
-GatewayRequest BusyDoor::transfers(GatewayId gateway, std::size_t count, bool is_old) {
-  GatewayRequest request{{gateway, key_of(gateway), draw_nonce(runtime)}, {}, std::vector<Tag>(seats)};
-  TransferId& last = last_ids_.try_emplace(gateway, count).first->second;
-  request.order.floor = last + 1;
-  for (TransferId index = 1; index <= count; ++index)
-    request.order.operations.emplace_back(Transfer{is_old ? index : ++last, 0, 1, 1});
+GatewayRequest BusyDoor::transfers(GatewayId gateway, std::size_t count) {
+  GatewayRequest request{{.gateway = gateway, .key = key_of(gateway), .nonce = draw_nonce(runtime)},
+                         {},
+                         std::vector<Tag>(seats)};
+  request.command.set_body(
+      {.calls = {{.operations = std::vector<CallOperation>(count, MakeTransfer{0, 1, 1})}}});
   return request;
 }
 
 void BusyDoor::submit(const GatewayRequest& request, Tally& tally, std::function<void()> on_answer) {
   ++tally.sent;
   awaited_[request_digest(request)] = {request, scheduler.now(), &tally, std::move(on_answer)};
-  const CallerId caller = connection_of(request.order.gateway);
+  const CallerId caller = connection_of(request.command.gateway);
   connections_[caller].unread.emplace_back(Submit{request});
   read(caller);
 }
@@ -117,7 +111,14 @@ void BusyDoor::rest(CallerId caller, Time until) {
   scheduler.at(until, [this, caller] { read(caller); });
 }
 
+Duration BusyDoor::wait_told_to(GatewayId gateway) {
+  told_wait_.reset();
+  door.on_caller_message(connection_of(gateway), Probe{});
+  return told_wait_.value();
+}
+
 void BusyDoor::send(CallerId caller, FromDoor message) {
+  if (const auto* standing = std::get_if<DoorStanding>(&message)) told_wait_ = standing->wait;
   if (const auto* refusal = std::get_if<Refusal>(&message)) {
     refusals.push_back(*refusal);
     const auto found = awaited_.find(refusal->request);
@@ -131,7 +132,7 @@ void BusyDoor::send(CallerId caller, FromDoor message) {
     const auto found = awaited_.find(answer->result.request);
     if (found == awaited_.end()) return;
     Awaited& awaited = found->second;
-    awaited.tally->settled += awaited.request.order.operations.size();
+    awaited.tally->settled += awaited.request.command.operations;
     awaited.tally->latencies.push_back(scheduler.now() - awaited.since);
     awaited.tally->last_answer = scheduler.now();
     if (awaited.on_answer) scheduler.after(0us, std::move(awaited.on_answer));

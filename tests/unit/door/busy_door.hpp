@@ -27,12 +27,13 @@ class BusyDoor : public LoneDoor {
     return static_cast<GatewayId>(member * gateways_per_member + index % gateways_per_member);
   }
 
-  // With the gateway's next ids, or with ids that it has used already. Tags of zeros stand for true ones.
-  GatewayRequest transfers(GatewayId gateway, std::size_t count, bool is_old = false);
+  // Tags of zeros stand for true ones.
+  GatewayRequest transfers(GatewayId gateway, std::size_t count);
   // Sends it again whenever it is refused, as late as the door asks.
   void submit(const GatewayRequest& request, Tally& tally, std::function<void()> on_answer = {});
   // Lost if the connection's buffers are full.
   void send_raw(GatewayId gateway, ToDoor message);
+  Duration wait_told_to(GatewayId gateway);
   void reconnect(GatewayId gateway);
   // At random moments from now on, at that mean rate.
   void repeat(u64 per_second, Duration length, const std::function<void()>& action);
@@ -64,14 +65,13 @@ class BusyDoor : public LoneDoor {
   void read(CallerId caller);
   void work(Duration duration);
   void order(const SharedBatch& batch);
-  void hint_at_cuts();
 
   std::vector<Identity> signers_;
   std::map<GatewayId, CallerId> callers_;
   std::map<CallerId, Connection> connections_;
-  std::map<GatewayId, TransferId> last_ids_;
   boost::unordered_flat_map<Digest, Awaited, DigestHash> awaited_;
   Time busy_until_;
+  std::optional<Duration> told_wait_;
 };
 
 }  // namespace keelhold

@@ -95,7 +95,7 @@ TEST_F(OpenDoor, TracesSomeRequestsWithNoMoreTimeThanItHasSeenPass) {
   EXPECT_EQ(
       std::ranges::count_if(told_callers<Answer>(), [](const Answer& one) { return !one.stages.empty(); }),
       2);
-  const Duration claimed(totals.microseconds[index_of(Stage::batch_sync)]);
+  const Duration claimed(totals.microseconds[index_of(Stage::acknowledge)]);
   EXPECT_GT(claimed, 0s);
   EXPECT_LE(claimed, (runtime.now() - began) * totals.traces / payments);
 }
@@ -174,7 +174,7 @@ TEST_F(OpenDoor, AsksForARequestAgainWhenItsResultWasLost) {
 
 TEST_F(OpenDoor, LetsOneForgeryOfAnInstitutionIntoItsLaneAndNoSecond) {
   const auto forgery = [&](GatewayId gateway) {
-    GatewayRequest request = keys.request(gateway, {ReadNextId{}});
+    GatewayRequest request = keys.read_request(gateway, {ReadMember{}});
     request.signature[0] ^= 1;
     ask(call(keys.gateway_key(gateway)), Submit{request});
     return request;
@@ -190,7 +190,7 @@ TEST_F(OpenDoor, LetsOneForgeryOfAnInstitutionIntoItsLaneAndNoSecond) {
 }
 
 TEST_F(OpenDoor, ChecksAnOperatorsOrderAndAGatewaysLimitsBeforeItPacksThem) {
-  const OperatorRequest unsigned_funding{{1, FundAccount{0, 5}}};
+  const NumberedRequest unsigned_funding{numbered_command(1, FundAccount{0, 5})};
   const GatewayRequest empty = keys.request(0, {});
   ask(call(keys.operator_key(0)), Submit{unsigned_funding});
   ask(call(keys.gateway_key(0)), Submit{empty});
@@ -198,17 +198,17 @@ TEST_F(OpenDoor, ChecksAnOperatorsOrderAndAGatewaysLimitsBeforeItPacksThem) {
 }
 
 TEST_F(OpenDoor, TakesNothingInAnotherGatewaysName) {
-  GatewayRequest borrowed = keys.request(1, {ReadNextId{}});
-  borrowed.order.gateway = 0;
+  GatewayRequest borrowed = keys.read_request(1, {ReadMember{}});
+  borrowed.command.gateway = 0;
   ask(call(keys.gateway_key(1)), Submit{borrowed});
-  ask(last_caller, FindVerdict{7, 0, 1, 1});
+  ask(last_caller, FindVerdict{7, 0, 0, 1, 1});
   EXPECT_TRUE(batches().empty());
   EXPECT_TRUE((sent_to<DoorLinkMessage, ForwardedQuery>(member(own_seat)).empty()));
 }
 
 TEST_F(OpenDoor, LeavesHistoryToItsOwnSeatsReplica) {
   const CallerId caller = call(keys.gateway_key(0));
-  ask(caller, FindVerdict{7, 0, 1, 1});
+  ask(caller, FindVerdict{7, 0, 0, 1, 1});
   EXPECT_EQ((sent_to<DoorLinkMessage, ForwardedQuery>(member(own_seat)).size()), 1U);
   deliver(member(2), QueryReply{caller, Entries{7}});
   EXPECT_TRUE(told_callers<Entries>().empty());
@@ -216,7 +216,7 @@ TEST_F(OpenDoor, LeavesHistoryToItsOwnSeatsReplica) {
   EXPECT_EQ(told_callers<Entries>().size(), 1U);
 
   door.on_peer_down(link(member(own_seat)));
-  ask(caller, FindVerdict{8, 0, 1, 1});
+  ask(caller, FindVerdict{8, 0, 0, 1, 1});
   EXPECT_EQ(told_callers<Entries>().back().query, 8U);
   tell({0, 2, 3}, execute(pay()));
   EXPECT_EQ(answers(), 1U);
@@ -225,8 +225,8 @@ TEST_F(OpenDoor, LeavesHistoryToItsOwnSeatsReplica) {
 TEST_F(OpenDoor, AsksAnotherSeatOnlyWhatItsCallerMeansForThatSeat) {
   const CallerId caller = call(keys.gateway_key(0));
   const u64 number = with_source(7, 2);
-  ask(caller, FindVerdict{number, 0, 1, 1});
-  ask(caller, FindVerdict{8, 0, 1, 1});
+  ask(caller, FindVerdict{number, 0, 0, 1, 1});
+  ask(caller, FindVerdict{8, 0, 0, 1, 1});
   EXPECT_EQ((sent_to<DoorLinkMessage, ForwardedQuery>(member(2)).size()), 1U);
   deliver(member(2), QueryReply{caller, Entries{8}});
   deliver(member(own_seat), QueryReply{caller, Entries{number}});
@@ -234,7 +234,7 @@ TEST_F(OpenDoor, AsksAnotherSeatOnlyWhatItsCallerMeansForThatSeat) {
   EXPECT_TRUE(told_callers<Entries>().empty());
   deliver(member(2), QueryReply{caller, Entries{number}});
   EXPECT_EQ(told_callers<Entries>().size(), 1U);
-  ask(caller, FindVerdict{with_source(9, 200), 0, 1, 1});
+  ask(caller, FindVerdict{with_source(9, 200), 0, 0, 1, 1});
   EXPECT_EQ(told_callers<Entries>().size(), 2U);
 }
 

@@ -45,7 +45,8 @@ struct Fairness : testing::Test, BusyDoor {
       --left;
       submit(transfers(gateway_of(0, 0), file), tally, next);
     };
-    for (u64 count = 0; count < limits::id_window / file; ++count) next();
+    constexpr u64 max_in_flight = 8192;
+    for (u64 count = 0; count < max_in_flight / file; ++count) next();
     EXPECT_TRUE(scheduler.run_until([&] { return tally.settled == files * file; }, 60s));
     settle(1ms);  // the last answers call `next`
     return noted("payroll", tally.last_answer - start);
@@ -55,6 +56,20 @@ struct Fairness : testing::Test, BusyDoor {
   Tally others;
   Tally robbed;
 };
+
+// A gateway moves a large request away from a hostile door only once it has waited twice what this one tells.
+TEST_F(Fairness, OthersAreNotToldOfAThiefsWait) {
+  Tally stolen;
+  repeat(1000, 4s, [&] { submit(transfers(thief(), file), stolen); });
+  spread_load(peak, 4s, others);
+  Duration told{};
+  for (int step = 0; step < 40; ++step) {
+    settle(100ms);
+    told = std::max(told, wait_told_to(gateway_of(1, 0)));
+  }
+  EXPECT_GT(noted("flooder", wait_told_to(gateway_of(0, 0))), 500ms);
+  EXPECT_LT(noted("told", told), 300ms);  // a door looks at its requests five times a second
+}
 
 TEST_F(Fairness, NobodyIsRefusedOrKeptWaitingAtPeak) {
   EXPECT_LT(beside(0, [] {}), 10ms);
@@ -75,7 +90,7 @@ TEST_F(Fairness, StolenKeysSendTransfersWithoutTags) {
                    [&] {
                      GatewayRequest request = transfers(thief(), 1);
                      request.tags.clear();
-                     send_raw(request.order.gateway, Submit{request});
+                     send_raw(request.command.gateway, Submit{request});
                    }),
             25ms);
 }
@@ -85,7 +100,7 @@ TEST_F(Fairness, StolenKeysSendTransfersWithFalseTags) {
   const auto send_one = [&] {
     GatewayRequest request = transfers(thief(), 1);
     request.tags[0][0] = 1;
-    send_raw(request.order.gateway, Submit{request});
+    send_raw(request.command.gateway, Submit{request});
   };
   EXPECT_LT(beside(20'000, send_one), 25ms);
 }
@@ -114,7 +129,7 @@ TEST_F(Fairness, StolenKeysSendSomeOfEverything) {
                      const u64 draw = runtime.random() % 100;
                      if (draw < 2) return reconnect(key);
                      if (draw < 40) return send_raw(key, FindVerdict{.gateway = key});
-                     send_raw(key, Submit{transfers(key, draw == 99 ? file : 1, draw % 3 == 0)});
+                     send_raw(key, Submit{transfers(key, draw == 99 ? file : 1)});
                    }),
             25ms);
 }
@@ -151,6 +166,13 @@ TEST_F(Fairness, APayrollHasAnIdleDoorToItself) {
   EXPECT_LT(payroll(300), 1850ms);
 }
 
+TEST_F(Fairness, APayrollKeepsADistantClusterBusy) {
+  round_trip = 60ms;
+  deliver(member(own_seat), ClusterNews{.quorum_delay = 20ms});
+  // Three files for each round trip would take over 6 s.
+  EXPECT_LT(payroll(300), 4s);
+}
+
 TEST_F(Fairness, APayrollTakesWhatOthersLeave) {
   spread_load(1250, 3s, others);
   EXPECT_LT(payroll(300), 2200ms);
@@ -168,28 +190,6 @@ TEST_F(Fairness, OneMemberMayMakeMostOfThePeak) {
     settle(10s);
     EXPECT_LT(noted(fmt::format("busiest_{}", distance.count() / 1000), busiest.p99()), 2 * distance);
   }
-}
-
-TEST_F(Fairness, NewTransfersPassAStormOfResends) {
-  Tally resent;
-  repeat(150'000, 100ms, [&] {
-    submit(
-        transfers(gateway_of(static_cast<GatewayId>(runtime.random() % members), runtime.random()), 1, true),
-        resent);
-  });
-  spread_load(peak, 1s, others);
-  settle(3s);
-  EXPECT_LT(noted("new", others.p99()), 50ms);
-  EXPECT_LT(noted("resent", resent.p99()), 1500ms);
-}
-
-TEST_F(Fairness, ResendsAreNotStarvedByAnOverload) {
-  Tally resent;
-  spread_load(2 * capacity, 1s, others);
-  settle(500ms);
-  submit(transfers(gateway_of(1, 0), 1, true), resent);
-  settle(500ms);
-  EXPECT_EQ(resent.settled, 1U);
 }
 
 TEST_F(Fairness, AnOverloadSettlesAtCapacityAndClearsUnaided) {

@@ -56,7 +56,7 @@ void LoneDoor::ask(CallerId caller, ToDoor message) {
 }
 
 SharedBatch LoneDoor::pay() {
-  ask(call(keys.gateway_key(0)), Submit{keys.request(0, {Transfer{++last_id, 0, 1, 5}})});
+  ask(call(keys.gateway_key(0)), Submit{keys.request(0, {MakeTransfer{0, 1, 5}})});
   return sent_to<OrderingMessage, SharedBatch>(member(0)).back();
 }
 
@@ -66,7 +66,7 @@ LoneDoor::Executed LoneDoor::execute(const SharedBatch& batch) {
   for (u8 other = 0; other < results_of_others; ++other) tree.append(digest_of(Result{{other}}));
   ResultRange range{batch->epoch, batch->id(), results_of_others, static_cast<u32>(batch->size())};
   for (std::size_t index = 0; index < batch->size(); ++index) {
-    const Result result{batch->request_digest(index), {{.position = header.journal_size++}}};
+    const Result result{batch->request_digest(index), GatewayResult{.position = header.journal_size++}};
     append_encoded(range.results, result);
     tree.append(digest_of(result));
   }

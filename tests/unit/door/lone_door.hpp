@@ -64,7 +64,6 @@ struct LoneDoor : fakes::SevenSeats, PeerLinks, CallerLinks {
   std::size_t throttled = 0;
   CallerId last_caller = 0;
   BlockHeader header{.roster = Roster(seats, incarnation)};
-  TransferId last_id = 0;
 };
 
 }  // namespace keelhold

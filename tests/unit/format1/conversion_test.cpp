@@ -2,6 +2,7 @@
 
 #include "upgrade/conversion.hpp"
 
+#include "audit/any_entry.hpp"
 #include "audit/replay.hpp"
 #include "cluster/provision.hpp"
 #include "disaster/reenactment.hpp"
@@ -10,6 +11,13 @@
 
 namespace keelhold {
 namespace {
+
+Ledger reenacted(const Fixture& fixture, ByteView journal) {
+  const auto keys = load_gateway_keys(fixture.cluster, ClusterDirectory(fixture.home / "cluster")).value();
+  Reenactment recovery(fixture.cluster, keys, Time{});
+  for (const ByteView entry : split_entries(journal)) EXPECT_TRUE(recovery.add(entry));
+  return std::move(recovery).finish().value();
+}
 
 TEST(Conversions, BeginAnEpochAfterTheLastOldHeader) {
   Fixture fixture("stopped");
@@ -42,16 +50,28 @@ TEST(Conversions, VoidTheIdsThatAGatewaySkipped) {
   for (codec::Reader reader(journal); !reader.at_end();) {
     JournalEntry entry;
     ASSERT_TRUE(reader.read(entry));
-    ASSERT_TRUE(audit.apply(entry));
+    ASSERT_TRUE(audit.apply(encode(entry)));
     deciders += entry.decides(4, before.next_id + 39) ? 1 : 0;
   }
   EXPECT_EQ(deciders, 1U);
-  Reenactment recovery(
-      fixture.cluster,
-      load_gateway_keys(fixture.cluster, ClusterDirectory(fixture.home / "cluster")).value());
-  ASSERT_TRUE(recovery.apply(journal));
-  EXPECT_EQ(recovery.ledger().journal().root(), first.terms.journal_root);
+  EXPECT_EQ(reenacted(fixture, journal).journal().root(), first.terms.journal_root);
+  // A recovery that lacks the upgrade's entry writes it again.
+  const ByteView before_upgrade = ByteView(journal).first(journal.size() - JournalEntry::encoded_bytes);
+  EXPECT_EQ(reenacted(fixture, before_upgrade).journal().root(), first.terms.journal_root);
 }
+
+class ConvertedLedgers : public testing::TestWithParam<const char*> {};
+
+// One comes from the old checkpoint and the frozen rules, and the other from the entries and the audit's.
+TEST_P(ConvertedLedgers, AreWhatARecoveryMakesOfTheJournal) {
+  Fixture fixture(GetParam());
+  const FirstState first = convert_state(fixture.cluster, fixture.ending().value(), {}).value();
+  StateMachine state = StateMachine::restore(fixture.cluster, first.pages).value();
+  EXPECT_EQ(encode(reenacted(fixture, fixture.journal(first.journal)).snapshot()),
+            encode(state.ledger().snapshot()));
+}
+
+INSTANTIATE_TEST_SUITE_P(, ConvertedLedgers, every_fixture);
 
 TEST(Conversions, KeepAWardensTermAndCountersAndForgetItsReplicas) {
   Fixture fixture("stopped");

@@ -4,7 +4,8 @@
 
 #include <gmock/gmock.h>
 
-#include "gateway/old_outbox.hpp"
+#include "fakes/fake_runtime.hpp"
+#include "gateway/outbox_reader.hpp"
 #include "os/cluster_files.hpp"
 #include "unit/format1/fixture.hpp"
 
@@ -57,7 +58,7 @@ struct Upgraded {
   OldBook book(GatewayId number) const {
     const format1::Gateway& row = ledger.gateways[number];
     // A revoked gateway's book is closed until it has been admitted again.
-    return {row.next_id - 1, {fixture.cluster.id(), row.key, row.admissions + (row.revoked ? 1 : 0)}};
+    return {row.next_id - 1, fixture.cluster.id(), row.admissions + (row.revoked ? 1 : 0)};
   }
 
   OldKeyRequest request(GatewayId number, const OldKey& key, const json& sent) const {
@@ -115,11 +116,13 @@ TEST_P(SavedKeys, GetTheirOldVerdictsOrArePaidOnlyIfTheyWaited) {
     ASSERT_EQ(ruling.verdicts.size(), retried.size());
     for (std::size_t index = 0; index < retried.size(); ++index) {
       const json& said = retried[index];
-      const std::optional<ProvenEntry>& verdict = ruling.verdicts[index];
-      ASSERT_EQ(verdict.has_value(), said["status"] == "settled" || said["status"] == "declined");
+      const std::optional<OldEntry>& verdict = ruling.verdicts[index];
+      ASSERT_EQ(verdict.has_value(), said.contains("position"));
       if (!verdict) continue;
       EXPECT_EQ(verdict->position, number_in(said["position"]));
       EXPECT_EQ(verdict->entry.id, number_in(said["id"]));
+      EXPECT_EQ(is_old_discard(verdict->entry), said["status"] == "discarded");
+      if (said["status"] == "discarded") continue;
       EXPECT_EQ(to_string(verdict->entry.outcome), said.value("reason", "ok"));
     }
   }
@@ -207,9 +210,57 @@ TEST(OldOutbox, FindsTheDamageThatTheReleaseFound) {
   EXPECT_FALSE(is_unreadable(found));
 }
 
+class OutboxReading : public testing::Test {
+ protected:
+  OutboxReading() {
+    runtime.drive([this] {
+      deadlines.expire_until(runtime.now());
+      return deadlines.next();
+    });
+  }
+
+  std::string find(const std::string& key, Duration timeout = 1s) {
+    std::vector<std::string> said;
+    reader.find(key, runtime.now() + timeout, [&](const OrProblem<std::optional<OldKey>>& found) {
+      said.emplace_back(!found ? found.error().type.name : *found ? "old" : "new");
+    });
+    runtime.wake();
+    scheduler.run_for(1min);
+    return fmt::format("{}", fmt::join(said, " and "));
+  }
+
+  const Upgraded old{"stopped"};
+  std::optional<Error> fault;
+  fakes::Scheduler scheduler;
+  fakes::FakeRuntime runtime{scheduler};
+  Deadlines deadlines;
+  OutboxReader reader{runtime, deadlines, [this]() -> Expected<OldOutbox> {
+                        if (fault) return tl::unexpected(*fault);
+                        return old.open(4, old.outbox_of(4));
+                      }};
+};
+
+TEST_F(OutboxReading, AFailedOrSlowReadCallsNoKeyNewAndIsTriedAgain) {
+  fault = unreadable(failure("input/output error")).value();
+  EXPECT_EQ(find("settled"), "unavailable");
+  fault.reset();
+  EXPECT_EQ(find("settled", 1us), "unavailable");
+  EXPECT_EQ(find("settled"), "old");
+  EXPECT_EQ(find("never-used"), "new");
+  EXPECT_FALSE(reader.is_unsafe());
+}
+
+TEST_F(OutboxReading, DamageRefusesEveryKey) {
+  fault = failure("damaged").value();
+  EXPECT_EQ(find("settled"), "outbox-unsafe");
+  fault.reset();
+  EXPECT_EQ(find("never-used"), "outbox-unsafe");
+  EXPECT_TRUE(reader.is_unsafe());
+}
+
 class OldKeyRules : public testing::Test {
  protected:
-  static ProvenEntry entry_of(const OldTransfer& transfer) {
+  static OldEntry entry_of(const OldTransfer& transfer) {
     const auto& [debit, credit, amount, reference] = transfer.payment;
     return {
         100 + transfer.id,
@@ -218,7 +269,7 @@ class OldKeyRules : public testing::Test {
 
   Step step() const { return rule_on(key, book, request).step; }
 
-  const ProvenEntry voided{50, {.kind = EntryKind::void_ids}};
+  const OldEntry voided{50, {.kind = EntryKind::void_ids}};
   const OldTransfer first{7, {0, 1, 25}, 1234};
   OldKey key{{{first}}};
   OldBook book{6};
@@ -231,7 +282,9 @@ TEST_F(OldKeyRules, PayOnlyWhatTheOldReleaseWouldHaveSent) {
   EXPECT_EQ(step(), Step::cancel);
   key.held_below = 7;
   EXPECT_EQ(step(), Step::pay);
-  book.admission.admissions = 1;
+  book = {6, Digest{1}};
+  EXPECT_EQ(step(), Step::cancel);
+  book = {6, {}, 1};
   EXPECT_EQ(step(), Step::cancel);
   book = {7};
   request.old_entries[7] = voided;
@@ -273,7 +326,7 @@ TEST_F(OldKeyRules, PreferAnExecutedTransferToItsDiscard) {
   request.old_entries = {{7, entry_of(first)}, {9, entry_of(discard)}};
   EXPECT_EQ(rule_on(key, book, request).verdicts.at(0).value().entry.id, 7U);
   request.old_entries[7] = voided;
-  EXPECT_FALSE(rule_on(key, book, request).verdicts.at(0));
+  EXPECT_TRUE(is_old_discard(rule_on(key, book, request).verdicts.at(0).value().entry));
 }
 
 TEST_F(OldKeyRules, NeverPayTheRestOfABatch) {

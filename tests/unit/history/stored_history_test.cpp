@@ -17,8 +17,10 @@ struct CountingStore final : FileStore {
     ++calls;
     return FileStore::copies(id);
   }
+  std::size_t overlap_width() const override { return width; }
 
   u64 calls = 0;
+  std::size_t width = 1;
 };
 
 class Reading : public testing::Test, protected MixedJournal {
@@ -57,6 +59,41 @@ class Reading : public testing::Test, protected MixedJournal {
   StoredHistory history{shape, store};
   Cover cover;
 };
+
+// R282
+TEST_F(Reading, ASlowStoreIsAskedOnceForAChunkButAlwaysForTheScrub) {
+  store.width = 8;
+  expect_entry(history.seek(cover, EntriesAt{0, 1}).entries.at(0), 0);
+  store.calls = 0;
+  expect_entry(history.seek(cover, EntriesAt{1, 1}).entries.at(0), 1);
+  EXPECT_EQ(store.calls, 0U);
+  const ObjectId id = object_with_rows(history.descend(cover.front()->node, {0, 0}).value());
+  files.flip_bit(file(id), 8 * files.peek(file(id))->size() - 9);
+  EXPECT_FALSE(history.check(id));
+}
+
+TEST_F(Reading, ARunOfAStreamSkipsNothingHoweverManyChunksAreReadAtOnce) {
+  for (const std::size_t width : {1, 8}) {
+    store.width = width;
+    for (const auto& [stream, by_number] : takers) {
+      std::vector<Position> positions = by_number;
+      positions.erase(std::ranges::unique(positions).begin(), positions.end());
+      std::erase_if(positions,
+                    [&](Position position) { return position >> shape.segment_bits() >= sealed(); });
+      const auto found = history.seek(cover, NumberIn{stream, 1, 1000}).entries;
+      ASSERT_GE(found.size(), std::min(positions.size(), store.chunks_per_look_up()));
+      for (std::size_t index = 0; index < found.size(); ++index)
+        expect_entry(found[index], positions.at(index));
+    }
+  }
+}
+
+TEST_F(Reading, ConsecutiveEntriesOpenEachChunkOnce) {
+  const auto findings = history.seek(cover, EntriesAt{4, 100});
+  ASSERT_EQ(findings.entries.size(), 100U);
+  for (std::size_t index = 0; index < 100; ++index) expect_entry(findings.entries[index], 4 + index);
+  EXPECT_EQ(findings.effort, 100 / shape.fan_out());
+}
 
 TEST_F(Reading, FindsEveryIdAndFeedNumberInBothFormats) {
   expect_every_number();

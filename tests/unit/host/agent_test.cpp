@@ -14,7 +14,7 @@ struct Agents : testing::Test, Machine {
 
   std::vector<std::string> approved_variants() override { return {}; }
   bool has_sandbox() override { return true; }
-  bool is_empty(Bay /*bay*/) override { return true; }
+  bool is_empty(Bay /*bay*/) override { return is_disk_empty; }
 
   bool prepare(Bay /*bay*/, const Start& /*order*/) override { return is_linked; }
   Expected<Digest> start(Bay /*bay*/, const Start& /*order*/) override {
@@ -70,6 +70,7 @@ struct Agents : testing::Test, Machine {
   u64 saved_generation = 0;
   Acts acts;
   bool is_linked = true;
+  bool is_disk_empty = true;
   std::vector<u64> records;  // the generations that it was asked to save
   BayReport bay;
   int reports = 0;
@@ -167,6 +168,10 @@ TEST_F(Agents, PassOnLittleOfALargeReport) {
   ReplicaReport large{.evidence = std::vector<Equivocation>(limits::seats)};
   large.door.waits.counts.resize(1000);
   large.door.stages.microseconds.resize(1000);
+  large.door.flooders.resize(1000);
+  large.observations.links.resize(1000);
+  large.ledger.entries.resize(1000);
+  large.leader_changes.resize(1000);
   agent.on_process_message(0, large);
   after();
   EXPECT_LT(encode(bay).size(), 1 * kib);
@@ -175,6 +180,21 @@ TEST_F(Agents, PassOnLittleOfALargeReport) {
 TEST_F(Agents, KillAProcessThatGetsNoLease) {
   start_process();
   EXPECT_EQ(after(1min), Acts{"kill"});
+}
+
+TEST_F(Agents, AllowLongerOnlyForScreeningAPreparedDisk) {
+  u64 serial = 0;
+  const auto acts_in_two_minutes = [&](bool is_unused, bool has_files) {
+    is_disk_empty = !has_files;
+    EXPECT_EQ(after(BayOrder{0, ++serial, Start{{}, is_unused}}), Acts{"start"});
+    return after(2min);
+  };
+  for (const bool is_unused : {false, true}) {
+    EXPECT_EQ(acts_in_two_minutes(is_unused, !is_unused), Acts{"kill"});
+    agent.on_exit(0, "killed");
+  }
+  EXPECT_EQ(acts_in_two_minutes(true, true), Acts{});
+  EXPECT_EQ(after(9min), Acts{"kill"});
 }
 
 TEST_F(Agents, IgnoreAnOrderThatIsRepeatedOrLate) {

@@ -88,13 +88,36 @@ TEST_F(Containment, AProcessConnectsAndListensOnlyWhereItMay) {
     const Address at = local_address(service);
     EXPECT_EQ(use_port("connect", at.port, {{at}}, {}), worked);
     EXPECT_EQ(use_port("connect", at.port, {}, {{at}}), refused);
-    EXPECT_EQ(use_port("connect", at.port, {{{at.ip + 1, at.port}}}, {}), refused);
+    EXPECT_EQ(use_port("connect", at.port, {{{at.ip.v4() + 1, at.port}}}, {}), refused);
     EXPECT_EQ(use_port("connect", at.port, {{{at.ip, static_cast<u16>(at.port - 2)}, 2}}, {}), refused);
 
     const Address unused = local_address(listen_on(any_loopback_port).value());
     EXPECT_EQ(use_port("listen", unused.port, {}, {{unused}}), worked);
     EXPECT_EQ(use_port("listen", unused.port, {{unused}}, {}), refused);
     EXPECT_EQ(use_port("listen", 0, {}, {{unused}}), refused) << "without binding";
+  });
+}
+
+TEST_F(Containment, IPv6IsGuardedAlike) {
+  if (const auto tried = NetworkGuard::try_out(); !tried) GTEST_SKIP() << tried.error().message;
+  const auto service = listen_on(parse_address("[::1]:0").value());
+  if (!service) GTEST_SKIP() << service.error().message;
+  without_privileges([&] {
+    const Address at = local_address(*service);
+    EXPECT_EQ(use_port("connect-v6", at.port, {{at}}, {}), worked);
+    EXPECT_EQ(use_port("connect-v6", at.port, {{{any_loopback_port.ip, at.port}}}, {}), refused);
+    EXPECT_EQ(use_port("connect-mapped", at.port, {{at}}, {}), refused);
+  });
+}
+
+// A stop signal makes the kernel repeat a call that waits for the guard.
+TEST_F(Containment, ARepeatedCallGetsItsFirstAnswer) {
+  if (const auto tried = NetworkGuard::try_out(); !tried) GTEST_SKIP() << tried.error().message;
+  without_privileges([&] {
+    const Descriptor service = listen_on(any_loopback_port).value();
+    EXPECT_EQ(use_port("connect-twice", local_address(service).port, {{local_address(service)}}, {}), worked);
+    const Address unused = local_address(listen_on(any_loopback_port).value());
+    EXPECT_EQ(use_port("listen-twice", unused.port, {}, {{unused}}), worked);
   });
 }
 
@@ -227,10 +250,10 @@ TEST_F(Containment, AProcessGetsOnlySomeProcessorsAndItsInitAll) {
 }
 
 TEST(NetworkRules, ARoleReachesItsPeersAndNoAgent) {
-  const Address peers{1, 7101}, door{1, 7102}, vault{2, 7101}, added{3, 7101}, archive{4, 80};
+  const Address peers{1, 7101}, door{1, 7102}, vault{2, 7101}, added{3, 7101};
   const Genesis genesis{.seats = {{.replica_hosts = {{peers, door}}, .vault_hosts = {vault}}}};
   const auto reaches = [&](Role role, const Address& address) {
-    const AgentConfig config{.role = role, .network = {.more_vaults = {added}, .archive = {archive}}};
+    const AgentConfig config{.role = role, .network = {.more_vaults = {added}}};
     return std::ranges::any_of(allowed_destinations(genesis, config),
                                [&](const PortRange& range) { return range.contains(address); });
   };
@@ -240,7 +263,6 @@ TEST(NetworkRules, ARoleReachesItsPeersAndNoAgent) {
     for (const Address& address :
          {door, Address{1, 7100}, Address{2, 7100}, Address{2, 7103}, Address{5, 7101}})
       EXPECT_FALSE(reaches(role, address)) << to_string(address);
-    EXPECT_EQ(reaches(role, archive), role == Role::vault);
   }
 }
 

@@ -171,6 +171,8 @@ TEST_F(Eviction, AReplicaHasTheLimitsThatItsAgentWasGiven) {
   rlimit limit{};
   ASSERT_EQ(prlimit(replica->pid(), RLIMIT_FSIZE, nullptr, &limit), 0);
   EXPECT_EQ(limit.rlim_max, config.limits.file_size);
+  ASSERT_EQ(prlimit(replica->pid(), RLIMIT_RTPRIO, nullptr, &limit), 0);
+  EXPECT_EQ(limit.rlim_max, 0U);
 }
 
 TEST_F(Eviction, AnAgentWithoutASandboxDoesNotStart) {

@@ -68,7 +68,7 @@ class HttpPieces : public testing::Test {
       HttpServer::open(answering.loop(), any_loopback_port, {},
                        [](const HttpRequest& request, const Respond& respond) {
                          respond({200, "text/plain", request.body});
-                       })
+                       }, {.threads = 3})
           .value();
 };
 
@@ -109,7 +109,7 @@ TEST_F(HttpPieces, ACallerThatHangsUpAndReadsNothingKeepsItsPlaceAndThenGetsItAl
   setsockopt(caller.get(), SOL_SOCKET, SO_RCVBUF, &room, sizeof room);
   const sockaddr_in to{.sin_family = AF_INET,
                        .sin_port = htons(server->address().port),
-                       .sin_addr = {htonl(server->address().ip)}};
+                       .sin_addr = {htonl(server->address().ip.v4())}};
   ASSERT_EQ(connect(caller.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
   ASSERT_EQ(write(caller.get(), request.data(), request.size()), std::ssize(request));
   shutdown(caller.get(), SHUT_WR);
@@ -132,7 +132,7 @@ TEST_F(HttpPieces, ACallerThatNeitherReadsNorHangsUpKeepsItsPlaceAndWouldBeReset
   setsockopt(caller.get(), SOL_SOCKET, SO_RCVBUF, &room, sizeof room);
   const sockaddr_in to{.sin_family = AF_INET,
                        .sin_port = htons(server->address().port),
-                       .sin_addr = {htonl(server->address().ip)}};
+                       .sin_addr = {htonl(server->address().ip.v4())}};
   ASSERT_EQ(connect(caller.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
   ASSERT_EQ(write(caller.get(), request.data(), request.size()), std::ssize(request));
   pollfd ready{caller.get(), POLLIN};

@@ -78,6 +78,7 @@ NAMES(NumberedCommand, "numbered serial action");
 NAMES(OpenAccounts, "open_accounts member count reference");
 NAMES(FundAccount, "fund account amount reference");
 NAMES(AdmitGateway, "admit_gateway gateway member key");
+NAMES(ReadmitGateway, "readmit_gateway admission stop");
 NAMES(RevokeGateway, "revoke_gateway gateway");
 NAMES(SetTime, "set_time not_before");
 NAMES(AddMember, "add_member member");
@@ -94,6 +95,7 @@ NAMES(CloseWindow, "close_window window");
 NAMES(ShowWindow, "show_window window first_member");
 NAMES(ShowMember, "show_member member");
 NAMES(ShowGateway, "show_gateway gateway");
+NAMES(FindKey, "find_key key other_than");
 
 NAMES(GatewayResult, "result disposition admissions position calls reads");
 NAMES(CallResult, "result disposition id position count time verdict verdicts filled_in");
@@ -101,14 +103,14 @@ NAMES(FilledIn, "filled_in index debit credit amount");
 NAMES(DeclinedRead, "declined verdict");
 NAMES(BalanceReading, "balance balance reserved state newest_entry");
 NAMES(MemberReading, "member member suspension resumptions sequence window debt limits first_book");
-NAMES(BookReading, "book last_id dropped_to format1 format1_ended");
+NAMES(BookReading, "book last_id dropped_to format1 format1_ended admissions set_back_from");
 NAMES(Format1Book, "format1 last_id last_payment last_origin");
 NAMES(WindowReading, "window state totals entry");
 NAMES(OperatorResult, "result disposition verdict position next_serial first_account report");
 NAMES(std::monostate, "none");
 NAMES(WindowReport, "window state members totals first_entry");
 NAMES(MemberTotals, "totals member totals");
-NAMES(GatewayReport, "gateway member key revoked admissions");
+NAMES(GatewayReport, "gateway member key revoked admissions last_stop gateway");
 
 template <class T>
 std::string name_of() {

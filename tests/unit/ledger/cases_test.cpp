@@ -448,7 +448,7 @@ TEST_F(LedgerCases, Windows) {
 TEST_F(LedgerCases, ASuspensionCanBeSignedInAdvanceAndWorksOnce) {
   const SuspendMember signed_early{1, 0};
   EXPECT_EQ(test.stop(SuspendMember{3, 0}).disposition, Disposition::invalid);
-  EXPECT_EQ(order(ResumeMember{1, no_position}), invalid);
+  EXPECT_EQ(order(ResumeMember{1, 0}), invalid);
   const OperatorResult first = test.stop(signed_early);
   EXPECT_EQ(first.next_serial, 2U);
   EXPECT_EQ(test.stop(signed_early).disposition, Disposition::already);
@@ -464,17 +464,67 @@ TEST_F(LedgerCases, ASuspensionCanBeSignedInAdvanceAndWorksOnce) {
   EXPECT_EQ(test.clerk(ShowMember{3}).disposition, Disposition::invalid);
 }
 
+TEST_F(LedgerCases, AResumptionThatNamesNoSuspensionWithdrawsThoseSignedAndLiftsNone) {
+  EXPECT_EQ(order(ResumeMember{1, no_position}), ok);
+  EXPECT_EQ(test.stop(SuspendMember{1, 0}).disposition, Disposition::undone);
+  suspend(1);
+  EXPECT_EQ(order(ResumeMember{1, no_position}), invalid);
+}
+
 TEST_F(LedgerCases, ARevocationCanBeSignedInAdvanceAndWorksOnce) {
   const StopGateway signed_early{4, 0};
   EXPECT_EQ(test.stop(StopGateway{6, 0}).disposition, Disposition::invalid);
   EXPECT_EQ(test.stop(signed_early).disposition, Disposition::executed);
   EXPECT_EQ(test.call(4, CancelKey{}).disposition, Disposition::not_admitted);
   EXPECT_EQ(test.stop(signed_early).disposition, Disposition::already);
-  order(AdmitGateway{4, 1, {44}});
+  EXPECT_EQ(order(ReadmitGateway{{4, 1, {44}}, 0}), ok);
   EXPECT_EQ(test.stop(signed_early).disposition, Disposition::undone);
   const auto report = std::get<GatewayReport>(test.clerk(ShowGateway{4}).report);
   EXPECT_EQ(test.stop(StopGateway{4, report.admissions}).disposition, Disposition::executed);
   EXPECT_EQ(test.clerk(ShowGateway{6}).disposition, Disposition::invalid);
+}
+
+TEST_F(LedgerCases, NoAdmissionThatWasSignedBeforeAStopUndoesIt) {
+  const AdmitGateway signed_early{4, 1, TestLedger::public_key(4)};
+  const Position first = test.stop(StopGateway{4, 0}).position;
+  EXPECT_EQ(order(signed_early), invalid);
+  EXPECT_EQ(order(AdmitGateway{4, 1, {44}}), invalid);
+  EXPECT_EQ(test.call(4, CancelKey{}).disposition, Disposition::not_admitted);
+  EXPECT_EQ(order(ReadmitGateway{{4, 1, {44}}, first}), ok);
+  // Nor once the stop has been lifted, nor a later stop.
+  EXPECT_EQ(order(signed_early), invalid);
+  const Position second = test.stop(StopGateway{4, test.state().books()[4].admissions}).position;
+  EXPECT_EQ(order(ReadmitGateway{signed_early, first}), invalid);
+  EXPECT_EQ(std::get<GatewayReport>(test.clerk(ShowGateway{4}).report).last_stop, second);
+  EXPECT_EQ(order(ReadmitGateway{{6, 1, {66}}, second}), invalid);
+  EXPECT_EQ(order(ReadmitGateway{signed_early, second}), ok);
+  done(4, CancelKey{});
+}
+
+TEST_F(LedgerCases, AStopAlsoHoldsAGatewayThatANumberedOrderRevoked) {
+  EXPECT_EQ(order(RevokeGateway{4}), ok);
+  EXPECT_EQ(order(AdmitGateway{4, 1, {44}}), ok);
+  EXPECT_EQ(order(RevokeGateway{4}), ok);
+  const StopGateway stop{4, test.state().books()[4].admissions};
+  EXPECT_EQ(test.stop(stop).disposition, Disposition::executed);
+  EXPECT_EQ(order(RevokeGateway{4}), ok);
+  EXPECT_EQ(test.stop(stop).disposition, Disposition::already);
+  EXPECT_EQ(order(AdmitGateway{4, 1, {44}}), invalid);
+}
+
+TEST_F(LedgerCases, TheClerkFindsAKeyThatAnotherMemberHasOrHad) {
+  const auto holder = [&](const PublicKey& key, MemberId other_than) {
+    const OperatorResult result = test.clerk(FindKey{key, other_than});
+    const auto* report = std::get_if<GatewayReport>(&result.report);
+    return report != nullptr ? std::optional(report->gateway) : std::nullopt;
+  };
+  EXPECT_EQ(holder({44}, 0), std::nullopt);
+  EXPECT_EQ(order(AdmitGateway{4, 1, {44}}), ok);
+  EXPECT_EQ(holder({44}, 0), 4U);
+  EXPECT_EQ(holder({44}, 1), std::nullopt);
+  EXPECT_EQ(holder(TestLedger::public_key(4), 0), 4U);
+  EXPECT_EQ(order(AdmitGateway{6, 2, {44}}), ok);
+  EXPECT_EQ(holder({44}, 1), 6U);
 }
 
 TEST_F(LedgerCases, EachSerialExecutesOnce) {
@@ -529,6 +579,9 @@ TEST_F(LedgerCases, IdsLeapAfterARecovery) {
   EXPECT_EQ(test.call(0, CancelKey{}).id, 1'800'000'000'000'000U);
   test.run(fakes::Recovery{test.time()});
   EXPECT_EQ(test.call(0, CancelKey{}).id, 3'600'000'000'000'001U);
+  // The recovery may have lost this admission, and the book's ids with it.
+  EXPECT_EQ(test.numbered(AdmitGateway{2, 0, TestLedger::public_key(2)}).verdict, ok);
+  EXPECT_EQ(test.call(2, CancelKey{}).id, 1'800'000'000'000'000U);
 }
 
 TEST_F(LedgerCases, TheVersionRisesByOneAndThisReleaseThenStops) {

@@ -60,7 +60,6 @@ TEST(RandomLedgers, GiveTheSameThroughSnapshotsAndRestores) {
         kept = pages_of(ledger);
         kept_contents = encode(kept);
         if (random.percent(50)) ledger = ledger_from(kept).value();
-        ledger.copy_ahead(1);
       }
       ASSERT_EQ(run_input(ledger, step.input), step.output);
       std::ranges::copy(ledger.take_entries(), std::back_inserter(journal));
@@ -207,7 +206,7 @@ TEST_F(UpgradedLedgers, GoOnWithTheOldIdsPositionsAndStatements) {
   EXPECT_EQ(entry.previous_of(1), 49U);
   EXPECT_EQ(entry.first.sequence, 1U);
   EXPECT_EQ(execute({.reads = {ReadBook{0}}}).reads.at(0),
-            ReadResult(BookReading{old_book.last_id + 1, old_book.last_id, old_book, TestLedger::start}));
+            ReadResult(BookReading{old_book.last_id + 1, old_book.last_id, old_book, TestLedger::start, 9}));
 }
 
 TEST_F(UpgradedLedgers, KeepARevokedGatewaysBookClosedUntilItIsAdmitted) {

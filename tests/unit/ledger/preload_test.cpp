@@ -39,9 +39,9 @@ TEST_F(Preload, OnlyTheHistoryOfTheGenesisFilePassesForIt) {
     Position position = 0;
     for (const SealedSegment& segment : segments) {
       codec::Reader reader(*segment.entries);
-      for (JournalEntry entry; reader.read(entry);) check.add(position++, entry);
+      for (JournalEntry entry; reader.read(entry);) check.add(position++, encode(entry));
     }
-    check.add(position, JournalEntry{});
+    check.add(position, encode(JournalEntry{}));
     EXPECT_EQ(check.outcome().has_value(), seed == plan_.seed);
   }
 }
@@ -54,22 +54,30 @@ TEST_F(Preload, GivesTheStateThatExecutingItsTransfersWould) {
   const std::vector<PublicKey> keys = world_.gateway_keys();
   Ledger executed = Ledger::open(world_.cluster(), keys);
   std::map<Outcome, u64> outcomes;
+  MerkleTree tree;
   for (const SealedSegment& segment : segments) {
     codec::Reader reader(*segment.entries);
     for (JournalEntry entry; reader.read(entry);) {
       ASSERT_LE(entry.time, plan_.ends);
       ++outcomes[entry.outcome];
-      const Transfer transfer{entry.id, entry.debit, entry.credit, entry.amount, entry.reference};
-      GatewayOrder order{.gateway = entry.gateway, .key = keys[entry.gateway], .operations = {transfer}};
-      executed.execute(order, entry.time);
-      order.floor = entry.id + 1;
-      executed.execute(order, entry.time);
+      const MakeTransfer transfer{entry.debit, entry.credit, entry.amount, entry.reference};
+      const CommandBody body{.calls = {world_.call(entry.gateway, {transfer})}};
+      GatewayResult result;
+      executed.clearing().execute({.gateway = entry.gateway, .key = keys[entry.gateway]}, &body, {}, result);
+      const Entry twin = decode_entry(executed.clearing().take_entries()).value();
+      ASSERT_EQ(std::pair(twin.verdict, twin.first.id), std::pair(verdict_of(entry.outcome), entry.id));
+      ASSERT_EQ(twin.first.previous, entry.previous_of_debit);
+      ASSERT_EQ(twin.second.previous, entry.previous_of_credit);
+      tree.append(digest_of(entry));
     }
   }
-  EXPECT_EQ(preloaded.journal().root(), executed.journal().root());
-  EXPECT_EQ(encode(preloaded.snapshot()), encode(executed.snapshot()));
+  EXPECT_EQ(preloaded.journal().root(), tree.root());
+  for (AccountId account = 0; account < executed.state().accounts().size(); ++account)
+    ASSERT_EQ(encode(preloaded.state().accounts()[account]), encode(executed.state().accounts()[account]));
+  for (BookId book = 0; book < keys.size(); ++book)
+    EXPECT_EQ(preloaded.state().books()[book].last_id, executed.state().books()[book].last_id);
   EXPECT_EQ(outcomes.size(), 4U);
-  EXPECT_GT(outcomes[Outcome::ok], executed.journal().size() * 9 / 10);
+  EXPECT_GT(outcomes[Outcome::ok], tree.size() * 9 / 10);
 }
 
 TEST_F(Preload, MakesTheSameSegmentsForAStoreAlone) {

@@ -1,8 +1,9 @@
 #include <gtest/gtest.h>
 
+#include "fakes/test_cluster.hpp"
 #include "ledger/ledger.hpp"
+#include "ledger/random_commands.hpp"
 #include "protocol/limits.hpp"
-#include "unit/ledger/random_orders.hpp"
 
 namespace keelhold {
 namespace {
@@ -11,22 +12,28 @@ namespace {
 class Snapshots : public testing::Test {
  protected:
   void run(std::initializer_list<Ledger*> ledgers, int steps) {
+    source_.block();
     for (int step = 0; step < steps; ++step) {
-      const GatewayOrder order = orders_.from_gateway();
-      const OperatorOrder operators = orders_.from_operators();
-      for (Ledger* ledger : ledgers) {
-        ledger->execute(order, {});
-        ledger->execute(operators, {});
+      commands_.step();
+      for (; steps_run_ < source_.steps().size(); ++steps_run_) {
+        for (Ledger* ledger : ledgers) {
+          fakes::run_input(ledger->clearing(), source_.steps()[steps_run_].input);
+          ledger->append_written();
+        }
       }
     }
   }
 
   Expected<Ledger> restore(const Snapshot& pages) const { return Ledger::restore(world_.cluster(), pages); }
-  Ledger open() const { return Ledger::open(world_.cluster(), world_.gateway_keys()); }
+  Ledger open() const {
+    return {ClearingLedger(source_.first_state()), Journal(world_.cluster().segment_entries())};
+  }
 
-  const Opening opening_{.accounts = 400, .gateways = 6, .institutions = 2, .balance = 1000};
+  const Opening opening_{.accounts = 5000, .gateways = 6, .institutions = 2, .balance = 1000};
   fakes::TestCluster world_{{.opening = opening_, .segment_bits = 7}};
-  RandomOrders orders_{1, opening_};
+  fakes::TestLedger source_{{opening_}};
+  fakes::RandomCommands commands_{source_, 1};
+  std::size_t steps_run_ = 0;
   Ledger ledger_ = open();
 };
 
@@ -46,16 +53,50 @@ TEST_F(Snapshots, AreTheSameHoweverTheStateWasReached) {
   for (int round = 0; round < 100; ++round) {
     run({&ledger_, &restored}, 3);
     restored = restore(restored.snapshot()).value();
+    if (!source_.journal().empty()) {
+      ASSERT_EQ(restored.journal().root(), source_.journal_root());
+    }
   }
   EXPECT_EQ(encode(restored.snapshot()), encode(ledger_.snapshot()));
 }
 
+TEST_F(Snapshots, KeepWhoHadEachKey) {
+  u64 serial = 0;
+  for (const AdmitGateway& admit : {AdmitGateway{3, 1, {7}}, {1, 1, {7}}, {1, 1, {8}}})
+    ledger_.clearing().execute(numbered_command(++serial, admit));
+  ledger_.append_written();
+  Ledger restored = restore(ledger_.snapshot()).value();
+  for (const Ledger* ledger : {&ledger_, &restored}) {
+    EXPECT_EQ(ledger->state().find_key({{7}, 0}), 1U);
+    EXPECT_EQ(ledger->state().find_key({{8}, 0}), 1U);
+  }
+}
+
 TEST_F(Snapshots, ShareThePagesThatWereNotWritten) {
   const Snapshot before = ledger_.snapshot();
-  ledger_.execute(OperatorOrder{1, FundAccount{0, 1}}, {});
+  ledger_.clearing().execute(numbered_command(1, FundAccount{0, 1}));
+  ledger_.append_written();
   const Snapshot after = ledger_.snapshot();
-  // All but the table of contents and one page of accounts.
-  EXPECT_TRUE(std::equal(before.begin() + 2, before.end(), after.begin() + 2));
+  // All but the table of contents, one page of accounts, the members and the seed. A table's last page is
+  // always copied, if it is not full: those of the accounts, the nets and the books.
+  EXPECT_EQ(std::ranges::count_if(
+                before, [&](const SharedBytes& page) { return std::ranges::count(after, page) == 0; }),
+            7);
+}
+
+TEST_F(Snapshots, LeaveOutOnlyWhatTheSealedSegmentsHold) {
+  run({&ledger_}, 1000);
+  Bytes history;
+  for (const SealedSegment& segment : ledger_.journal().take_sealed()) {
+    EXPECT_EQ(segment.root, tree_of(*segment.entries).root());
+    history.insert(history.end(), segment.entries->begin(), segment.entries->end());
+  }
+  ASSERT_FALSE(history.empty());
+  std::ranges::copy(restore(ledger_.snapshot()).value().journal().tail_entries(),
+                    std::back_inserter(history));
+  Bytes written;
+  for (const Bytes& entry : source_.journal()) written.insert(written.end(), entry.begin(), entry.end());
+  EXPECT_TRUE(history == written);
 }
 
 TEST_F(Snapshots, AreRefusedWithAPageMissingAddedOrCut) {
@@ -85,13 +126,22 @@ TEST_F(Snapshots, AreRefusedIfMoneyWasMintedInThem) {
   EXPECT_FALSE(restore(pages));
 }
 
+// The first page begins with them.
+void set_counters(Snapshot& pages, const LedgerCounters& counters) {
+  auto page = std::make_shared<Bytes>(*pages[0]);
+  encode_at(page->data(), counters);
+  pages[0] = page;
+}
+
 TEST_F(Snapshots, AreRefusedUnlessTheBalancesAddUpToTheMoneyWithinItsLimit) {
-  const auto restores = [](const std::vector<Amount>& balances, Amount money) {
+  const fakes::TestCluster small({.opening = {.accounts = 2, .gateways = 1, .institutions = 1}});
+  const auto restores = [&](const std::vector<Amount>& balances, Amount money) {
+    Snapshot pages = Ledger::open(small.cluster(), small.gateway_keys()).snapshot();
+    set_counters(pages, {.money = money});
     Bytes page;
-    for (const Amount balance : balances) append_encoded(page, Account{balance});
-    const Snapshot pages{std::make_shared<const Bytes>(page)};
-    UnreadPages unread(pages);
-    return Accounts::restore(balances.size(), money, 0, unread).has_value();
+    for (const Amount balance : balances) append_encoded(page, AccountRow{.balance = balance});
+    pages[1] = std::make_shared<const Bytes>(page);
+    return restore(pages).has_value();
   };
   EXPECT_TRUE(restores({limits::money - 1, 1}, limits::money));
   EXPECT_FALSE(restores({limits::money, 1}, limits::money + 1));
@@ -99,19 +149,13 @@ TEST_F(Snapshots, AreRefusedUnlessTheBalancesAddUpToTheMoneyWithinItsLimit) {
   EXPECT_FALSE(restores({11, ~Amount{0}}, 10));
 }
 
-// An order of serial 0 needs no signature, so it must never be due.
+// A command of serial 0 needs no signature, so it must never be due.
 TEST_F(Snapshots, AreRefusedIfSerialZeroIsNext) {
-  Ledger forged(Accounts(opening_), Gateways(opening_, world_.gateway_keys()), Journal(128),
-                /*next_serial=*/0);
-  EXPECT_FALSE(restore(forged.snapshot()));
-}
-
-TEST_F(Snapshots, AreRefusedIfAnIdThatWasNeverUsedIsMarked) {
-  Snapshot pages = ledger_.snapshot();
-  auto marks = std::make_shared<Bytes>(*pages.back());
-  marks->back() = 1;
-  pages.back() = marks;
-  EXPECT_FALSE(restore(pages));
+  for (const u64 serial : {0, 1}) {
+    Snapshot pages = ledger_.snapshot();
+    set_counters(pages, {.money = ledger_.state().counters().money, .next_serial = serial});
+    EXPECT_EQ(restore(pages).has_value(), serial == 1);
+  }
 }
 
 // Some damage only a checkpoint's hash can show, such as another key. It must still do no harm here.

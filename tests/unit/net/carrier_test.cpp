@@ -1,11 +1,14 @@
 // Large frames are decoded on threads that all of a carrier's connections share (C4).
 
 #include "net/carrier.hpp"
+#include "fakes/test_cluster.hpp"
 
 #include <atomic>
 
 #include "loop_helpers.hpp"
 #include "net/handshaker.hpp"
+#include "net/sockets.hpp"
+#include "net/tls.hpp"
 #include "protocol/links.hpp"
 
 namespace keelhold {
@@ -75,6 +78,53 @@ TEST_F(Decoders, OneAccountNeitherTakesThemAllNorLeavesThemItsClosedConnectionsF
   EXPECT_LE(hostile_frames_decoded, 3);
 }
 
+// A connection that has held nothing for a few sweeps, at a carrier that has room for 100 KiB.
+class LongIdleConnection : public testing::Test {
+ protected:
+  LongIdleConnection() {
+    bool is_attached = false;
+    const auto listener =
+        Listener::open(loop, handshaker, any_loopback_port, {fresh_key()}, [&](Session session) {
+          carrier.attach(1, std::move(session));
+          is_attached = true;
+        }).value();
+    const Dial dial(loop, handshaker, listener->address(), {fresh_key()},
+                    [&](Expected<Session> session) { other_end = std::move(session).value(); });
+    EXPECT_TRUE(run_until(loop, [&] { return is_attached && other_end.has_value(); }));
+    run_for(loop, 600ms);
+  }
+
+  bool is_shed() const { return reason.starts_with("it held the most memory"); }
+
+  EventLoop loop;
+  Handshaker handshaker;
+  std::optional<Session> other_end;
+  std::string reason;
+  Carrier<Bytes, Bytes> carrier{
+      "test",
+      loop,
+      {.frames = {1 * mib, 64 * mib}, .inbox = {1 * mib, 100 * mib}, .buffered_bytes = 100 * kib},
+      {[](u64 /*id*/, const Bytes& /*message*/) {},
+       [this](u64 /*id*/, const Error& error) { reason = error.message; }}};
+};
+
+TEST_F(LongIdleConnection, IsShedForAFrameThatItNeverFinishes) {
+  Bytes frame;
+  append_frame(frame, Bytes(200 * kib));
+  frame.pop_back();
+  ASSERT_TRUE(other_end->tls->encrypt(frame));
+  ByteView unsent = other_end->tls->output();
+  EXPECT_TRUE(run_until(loop, [&] {
+    unsent = unsent.subspan(send_some(other_end->socket, unsent).value_or(0));
+    return is_shed();
+  }));
+}
+
+TEST_F(LongIdleConnection, IsShedForWhatItNeverReads) {
+  carrier.send(1, Bytes(32 * mib));
+  EXPECT_TRUE(run_until(loop, [&] { return is_shed(); }));
+}
+
 // C17: whether a carrier takes it.
 template <class Message>
 bool is_decoded(const Message& message) {
@@ -107,9 +157,7 @@ TEST(DecodedSizes, OnlyAShortFrameMayGrowFortyTimes) {
 
 // Whatever a hostile writer puts into its batches, honest replicas must be able to pass them on.
 TEST(DecodedSizes, TheLongestReplyOfTheDensestBatchesPasses) {
-  const auto reads = [](std::size_t count) {
-    return GatewayRequest{.order = {.operations = std::vector<Operation>(count, ReadAccount{})}};
-  };
+  const auto reads = [](std::size_t count) { return fakes::unsigned_request(0, count); };
   for (const std::vector<Request>& requests :
        {std::vector<Request>{reads(28'000)}, std::vector<Request>(1500, reads(0)),
         std::vector<Request>(5000, ledger_read({})), std::vector<Request>(2000, HandoverRequest{})}) {

@@ -152,9 +152,22 @@ TEST_F(OnDisk, OnlyAValidGenesisLoads) {
 
 TEST(Addresses, ParseOnlyInTheirOwnForm) {
   EXPECT_EQ(to_string(parse_address("127.0.3.1:7000").value()), "127.0.3.1:7000");
-  for (const char* text : {"", "127.0.0.1", "127.0.0.1:", "127.0.0.1:65536", "host:1", "1.2.3.4:5x"}) {
+  for (const char* text :
+       {"", "127.0.0.1", "127.0.0.1:", "127.0.0.1:65536", "host:1", "1.2.3.4:5x", "::1:7000", "[::1]",
+        "[1.2.3.4]:5", "[]:1", "[:1", "255.255.255.255:1", "[fe80::1%eth0]:1"}) {
     EXPECT_FALSE(parse_address(text)) << text;
   }
+}
+
+TEST(Addresses, OfEitherFamilyHaveOneEncoding) {
+  EXPECT_EQ(to_hex(encode(parse_address("127.0.3.1:7000").value())), "0103007f581b");
+  EXPECT_EQ(parse_address("[::ffff:127.0.3.1]:7000").value(), parse_address("127.0.3.1:7000").value());
+  for (const char* text : {"[2001:db8::10]:7000", "[::]:1", "[::1]:65535"})
+    EXPECT_EQ(to_string(decode<Address>(encode(parse_address(text).value())).value()), text);
+  Bytes bytes = encode(parse_address("[::1]:7000").value());
+  EXPECT_EQ(to_hex(bytes), "ffffffff00000000000000000000000000000001581b");
+  bytes[14] = bytes[15] = 0xff;
+  EXPECT_FALSE(decode<Address>(bytes)) << "that is 0.0.0.1";
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include <sys/eventfd.h>
 #include <unistd.h>
 
 #include <future>
@@ -5,6 +6,7 @@
 
 #include "loop_helpers.hpp"
 #include "os/clock.hpp"
+#include "os/descriptor.hpp"
 #include "os/logic_loop.hpp"
 
 namespace keelhold {
@@ -59,6 +61,45 @@ TEST(EventLoops, ATurnIsEventsThenPollThenWhatWasDeferred) {
     return never;
   });
   EXPECT_EQ(order, "pepd");
+}
+
+TEST(EventLoops, WhatAnEventLeavesForBeforeThePollRunsInTheSameTurn) {
+  EventLoop loop;
+  std::string order;
+  loop.post([&] {
+    loop.before_poll([&] { order += 'b'; });
+    order += 'e';
+  });
+  loop.stop();
+  loop.run([&] {
+    order += 'p';
+    return never;
+  });
+  EXPECT_EQ(order, "pebp");
+}
+
+// A descriptor that is always ready, in slots that outlast the test.
+TEST(EventLoops, WithSlotsInputIsReadOnceInEachUnlessItBacksUpAndPostedTasksDoNotWait) {
+  const Descriptor always_ready(eventfd(1, EFD_CLOEXEC));
+  LoopThread thread("test", Priority::normal);
+  EventLoop& loop = thread.loop();
+  std::optional<Watch> watch;
+  std::atomic<int> looks = 0;
+  loop.post([&] {
+    loop.set_slots(24h, 24h - loop.now().time_since_epoch() % 24h);
+    watch.emplace(loop, always_ready.get(), [&] {
+      if (++looks < 3) loop.note_backlog();
+    });
+  });
+  EventLoop waiter;
+  EXPECT_TRUE(run_until(waiter, [&] { return looks >= 3; }));
+  std::atomic<int> tasks = 0;
+  for (int posted = 1; posted <= 5; ++posted) {
+    loop.post([&] { ++tasks; });
+    EXPECT_TRUE(run_until(waiter, [&] { return tasks == posted; }));
+  }
+  thread.join();
+  EXPECT_EQ(looks, 3);
 }
 
 TEST(EventLoops, StoppingTwiceInOneRunDoesNotStopTheNext) {
@@ -134,16 +175,6 @@ TEST(LogicLoops, AStuckJobHoldsUpNeitherTheLogNorOtherComputing) {
   int finished = 0;
   for (const Queue queue : {Queue::log, Queue::compute}) loop.submit(queue, [] {}, [&] { ++finished; });
   EXPECT_TRUE(run_until(loop, [&] { return finished == 2; }));
-  release.set_value();
-}
-
-TEST(LogicLoops, VotesAreCheckedWhileEveryThreadForComputingIsBusy) {
-  std::promise<void> release;
-  LogicLoop loop("test", 1);
-  loop.submit(Queue::compute, [released = release.get_future().share()] { released.wait(); }, [] {});
-  bool finished = false;
-  loop.submit(Queue::votes, [] {}, [&] { finished = true; });
-  EXPECT_TRUE(run_until(loop, [&] { return finished; }));
   release.set_value();
 }
 

@@ -12,6 +12,12 @@
 namespace keelhold {
 namespace {
 
+// A door leaves the body as bytes, so those are what weighs in its inbox. The strangers of a test must send
+// more than the 16 MiB that it holds.
+Submit request_of(std::size_t operations) {
+  return {GatewayRequest{{.operations = static_cast<u16>(operations), .body = Bytes(64 * operations)}}};
+}
+
 class FullInboxes : public testing::Test, public CallerLogic {
  protected:
   void on_caller_up(CallerId /*caller*/, const PublicKey& /*key*/) override { ++callers; }
@@ -55,8 +61,7 @@ class FullInboxes : public testing::Test, public CallerLogic {
     const auto early = std::span(sessions).subspan(1, strangers - late_strangers);
     for (const Session& stranger : early) send(stranger, message, times);
     std::this_thread::sleep_for(1s);
-    send(sessions[0],
-         Submit{GatewayRequest{.order = {.operations = std::vector<Operation>(transfers, Transfer{})}}});
+    send(sessions[0], request_of(transfers));
     for (const Session& stranger : std::span(sessions).last(late_strangers)) send(stranger, message, times);
     std::this_thread::sleep_for(1s);
     run_for(loop, 3s);
@@ -88,8 +93,8 @@ TEST_F(FullInboxes, LoseNoRequestOfACallerThatHasNothingWaiting) {
 // A door reads no more probes from a caller than it may have waiting, but one message can be far larger than
 // that.
 TEST_F(FullInboxes, ShedTheHeaviestCallersInstead) {
-  const std::vector<Operation> reads(7200, ReadAccount{});
-  EXPECT_TRUE(is_request_heard_after(1, Submit{GatewayRequest{.order = {.operations = reads}}}));
+  strangers = 288;
+  EXPECT_TRUE(is_request_heard_after(1, request_of(1000)));
   EXPECT_GT(callers, 1U) << "the strangers' messages are well formed";
 }
 
@@ -98,8 +103,7 @@ TEST_F(FullInboxes, ShedStrangersThatAreEachLighterThanAGatewayBeforeIt) {
   late_strangers = 200;
   transfers = 1000;
   is_known = true;
-  const std::vector<Operation> reads(950, ReadAccount{});
-  EXPECT_TRUE(is_request_heard_after(1, Submit{GatewayRequest{.order = {.operations = reads}}}));
+  EXPECT_TRUE(is_request_heard_after(1, request_of(950)));
 }
 
 TEST_F(FullInboxes, ShedStrangersBeforeAGatewayThatCalledWhileTheDoorWasJoining) {
@@ -107,8 +111,7 @@ TEST_F(FullInboxes, ShedStrangersBeforeAGatewayThatCalledWhileTheDoorWasJoining)
   late_strangers = 200;
   transfers = 1000;
   opens_late = true;
-  const std::vector<Operation> reads(950, ReadAccount{});
-  EXPECT_TRUE(is_request_heard_after(1, Submit{GatewayRequest{.order = {.operations = reads}}}));
+  EXPECT_TRUE(is_request_heard_after(1, request_of(950)));
 }
 
 }  // namespace

@@ -23,7 +23,8 @@ constexpr u32 hostile_connections = 1200;
 Descriptor connect_from(u32 ip, const Address& to) {
   Descriptor made(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const sockaddr_in source{.sin_family = AF_INET, .sin_addr = {htonl(ip)}};
-  const sockaddr_in target{.sin_family = AF_INET, .sin_port = htons(to.port), .sin_addr = {htonl(to.ip)}};
+  const sockaddr_in target{
+      .sin_family = AF_INET, .sin_port = htons(to.port), .sin_addr = {htonl(to.ip.v4())}};
   EXPECT_EQ(bind(made.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source), 0);
   EXPECT_EQ(connect(made.get(), reinterpret_cast<const sockaddr*>(&target), sizeof target), 0);
   return made;

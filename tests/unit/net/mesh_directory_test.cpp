@@ -48,6 +48,48 @@ TEST_F(MeshDirectories, AHostThatTheWardenNamesIsDialledWithoutALeaseAndPassedOn
   EXPECT_EQ(directory.news(lease(2).terms), std::vector{moved});
 }
 
+// The network guard allows ten connections a second to one address.
+TEST_F(MeshDirectories, LeasesThatNameAnotherSeatsAddressDoNotUseUpItsConnections) {
+  const Lease honest = lease(1);
+  directory.learn(honest);
+  std::vector stolen{lease(2), lease(3)};
+  for (const Duration length : {30ms, 60'000ms}) {
+    std::map<Seat, std::size_t> dials;
+    for (int step = 0; step < 1000; ++step, now += 10ms) {
+      for (Lease& one : stolen) {
+        one.terms.addresses = honest.terms.addresses;
+        one.terms.expires = now + length;
+        if (step % 5 == 0) directory.learn(one);
+      }
+      for (const auto& due : directory.take_due_dials(now)) {
+        if (due.second == honest.terms.addresses.peers) ++dials[due.first];
+        directory.on_dial_ended(due, now);
+      }
+    }
+    EXPECT_GE(dials[1], 39U);
+    EXPECT_GE(dials[2], 10U) << "a host may really pass to another seat";
+    EXPECT_LT(dials[1] + dials[2] + dials[3], 100U);
+  }
+}
+
+TEST_F(MeshDirectories, AShunnedPeerIsSeldomDialledAndNeverAdmittedButItsSuccessorIs) {
+  directory.learn(lease(1));
+  directory.shun(lease(1), now);
+  directory.learn(lease(1));
+  EXPECT_FALSE(directory.consider(lease(1), false, now).admitted);
+  EXPECT_TRUE(directory.consider(lease(1, 2), false, now).admitted);
+  EXPECT_LT(count_dials(lease(1)), 16U);
+}
+
+TEST_F(MeshDirectories, ASeatWithEndlessKeysMakesOnlyItsOwnBeForgotten) {
+  directory.shun(lease(2), now);
+  for (u64 incarnation = 1; incarnation <= MeshDirectory::shunned_per_seat + 1; ++incarnation)
+    directory.shun(lease(1, incarnation), now);
+  EXPECT_TRUE(directory.consider(lease(1, 1), false, now).admitted);
+  EXPECT_FALSE(directory.consider(lease(1, 2), false, now).admitted);
+  EXPECT_FALSE(directory.consider(lease(2), false, now).admitted);
+}
+
 TEST_F(MeshDirectories, BothEndsKeepTheSameOfTwoLinksInAnyOrder) {
   const auto keeps_link_dialled_by_seat_0 = [&](Seat own, bool first_by_seat_0) {
     MeshDirectory end(keys.cluster(), lease(own));

@@ -9,6 +9,7 @@
 #include "loop_helpers.hpp"
 #include "net/connection.hpp"
 #include "net/handshaker.hpp"
+#include "net/mesh_frames.hpp"
 #include "net/sockets.hpp"
 #include "net/tls.hpp"
 #include "protocol/limits.hpp"
@@ -28,6 +29,7 @@ struct Process final : PeerLogic {
   void on_peer_down(PeerId peer) override { EXPECT_EQ(peers.erase(peer), 1U); }
   void on_peer_message(PeerId peer, PeerMessage message) override {
     EXPECT_TRUE(peers.contains(peer));
+    if (!is_bulk(message)) return pieces_before_votes.push_back(pieces.size());
     pieces.push_back(std::get<Piece>(std::get<RecoveryMessage>(message)).index);
   }
   Time poll() override { return never; }
@@ -41,6 +43,7 @@ struct Process final : PeerLogic {
   std::unique_ptr<Mesh> mesh;
   std::map<PeerId, Lease> peers;
   std::vector<u32> pieces;
+  std::vector<std::size_t> pieces_before_votes;
   std::size_t ups = 0;
 };
 
@@ -84,14 +87,26 @@ class Meshes : public testing::Test {
   }
 
   // Dials seat 0 by hand.
-  Expected<Session> knock(const SigningKey& key, const Lease& lease) {
+  Expected<Session> knock(const SigningKey& key, const auto& hello) {
     std::optional<Expected<Session>> result;
     const Dial dial(loop, handshaker, {ip, listed_port},
-                    {.key = key, .hello = encode(lease), .callee = PeerAt{0, {ip, listed_port}}},
+                    {.key = key, .hello = encode(hello), .callee = PeerAt{0, {ip, listed_port}}},
                     [&](Expected<Session> session) { result = std::move(session); });
     EXPECT_TRUE(run_until(loop, [&] { return result.has_value(); }));
     return std::move(result).value();
   }
+
+  // One end of a connection to seat 0, held by hand.
+  struct HeldEnd {
+    HeldEnd(EventLoop& loop, Session session)
+        : connection(loop, std::move(session), {1 * mib, 1 * mib},
+                     {[this](ByteView frame) { messages += frame.empty() ? 0 : 1; },
+                      [this](const Error& /*reason*/) { is_closed = true; }}) {}
+
+    std::size_t messages = 0;
+    bool is_closed = false;
+    Connection connection;
+  };
 
   // For what no Connection would send.
   bool send_output(const Session& session) {
@@ -242,6 +257,79 @@ TEST_F(Meshes, BulkThatNobodyAskedForIsReadAtASlowerPace) {
   EXPECT_GT(loop.now() - began, 2s);
 }
 
+TEST_F(Meshes, AVoteOvertakesBulkInBothDirections) {
+  const auto first = start(identity(0));
+  const auto second = start(identity(1, listed_port + 1));
+  ASSERT_TRUE(run_until(loop, [&] { return first->mesh->bulk_links() + second->mesh->bulk_links() == 2; }));
+  constexpr u32 pieces = 15'000;  // over a second's worth, at the pace
+  for (Process* sender : {first.get(), second.get()}) {
+    for (u32 index = 0; index < pieces; ++index) sender->broadcast(index, 0);
+    sender->mesh->send_to(sender->peers.begin()->first, OrderingMessage{Commit{}});
+  }
+  for (const Process* receiver : {first.get(), second.get()}) {
+    ASSERT_TRUE(run_until(loop, [&] { return !receiver->pieces_before_votes.empty(); }));
+    EXPECT_LT(receiver->pieces_before_votes.front(), pieces);
+    EXPECT_TRUE(run_until(loop, [&] { return receiver->pieces.size() == pieces; }));
+  }
+}
+
+TEST_F(Meshes, OnlyALinkedProcessItselfGetsABulkConnection) {
+  const auto process = start(identity(0));
+  const Identity linked = identity(1, listed_port + 1);
+  HeldEnd link(loop, knock(linked.key, linked.lease).value());
+  ASSERT_TRUE(run_until(loop, [&] { return process->ups == 1; }));
+  const auto is_heard = [&](const Identity& caller) {
+    HeldEnd bulk(loop, knock(caller.key, BulkHello{caller.lease}).value());
+    bulk.connection.send(frame_of_a_piece(0));
+    EXPECT_TRUE(run_until(loop, [&] {
+      link.connection.send({});
+      return bulk.is_closed || !process->pieces.empty();
+    }));
+    return !process->pieces.empty();
+  };
+  EXPECT_FALSE(knock(fresh_key(), BulkHello{linked.lease}));
+  EXPECT_FALSE(is_heard(identity(1, listed_port + 1)));
+  EXPECT_TRUE(is_heard(linked));
+}
+
+TEST_F(Meshes, ALinkCarriesBulkUntilThePeerItselfAnswersTheSecondCall) {
+  const Identity peer = identity(0);
+  const Address& address = peer.lease.terms.addresses.peers;
+  std::deque<HeldEnd> ends;
+  const auto listen_as = [&](const Identity& who) {
+    return Listener::open(loop, handshaker, address,
+                          {.key = who.key, .hello = encode(who.lease), .callee = PeerAt{0, address}},
+                          [&](Session session) { ends.emplace_back(loop, std::move(session)); })
+        .value();
+  };
+  const auto talk_until = [&](const std::function<bool()>& condition) {
+    return run_until(loop, [&] {
+      for (HeldEnd& end : ends) end.connection.send({});
+      return condition();
+    });
+  };
+  auto listener = listen_as(peer);
+  const auto process = start(identity(1, listed_port + 1));
+  ASSERT_TRUE(talk_until([&] { return ends.size() == 2 && process->mesh->bulk_links() == 1; }));
+
+  listener.reset();
+  listener = listen_as(identity(0));
+  ends.pop_back();
+  ASSERT_TRUE(
+      talk_until([&] { return ends.size() >= 2 && (ends[1].is_closed || process->mesh->bulk_links() > 0); }));
+  ASSERT_EQ(process->mesh->bulk_links(), 0U);
+  process->broadcast(0, 0);
+  ASSERT_TRUE(talk_until([&] { return ends.front().messages == 1; }));
+
+  listener.reset();
+  const std::size_t calls = ends.size();
+  listener = listen_as(peer);
+  ASSERT_TRUE(talk_until([&] { return ends.size() > calls && process->mesh->bulk_links() == 1; }));
+  process->broadcast(1, 0);
+  EXPECT_TRUE(talk_until([&] { return ends.back().messages == 1; }));
+  EXPECT_EQ(process->ups, 1U);
+}
+
 TEST_F(Meshes, HostsOutsideTheGenesisFindEachOtherThroughAPeer) {
   const auto listed = start(identity(0));
   const auto replica = start(identity(1, listed_port + 1));
@@ -385,6 +473,28 @@ TEST_F(Meshes, ANewWardensFirstProcessEndsEveryLinkOfTheOldWardens) {
   EXPECT_EQ(successor->ups, 1U);
 }
 
+TEST_F(Meshes, APeerThatProvesItselfFaultyGetsNoOtherLink) {
+  const auto process = start(identity(0));
+  process->mesh->shun_senders_of(
+      [](const LeaseTerms& sender, const PeerMessage& /*message*/) { return sender.seat == 1; });
+  const Identity faulty = identity(1);
+  HeldEnd link(loop, knock(faulty.key, faulty.lease).value());
+  link.connection.send(frame_of_a_piece(1));
+  ASSERT_TRUE(run_until(loop, [&] { return link.is_closed; }));
+  // The hang-up may overtake the end of the handshake.
+  if (auto session = knock(faulty.key, faulty.lease)) {
+    HeldEnd again(loop, std::move(*session));
+    ASSERT_TRUE(run_until(loop, [&] { return again.is_closed; }));
+  }
+  EXPECT_EQ(process->ups, 1U);
+  EXPECT_TRUE(process->peers.empty() && process->pieces.empty());
+
+  const Identity honest = identity(2);
+  HeldEnd other(loop, knock(honest.key, honest.lease).value());
+  other.connection.send(frame_of_a_piece(1));
+  EXPECT_TRUE(run_until(loop, [&] { return !process->pieces.empty(); }));
+}
+
 TEST_F(Meshes, ASilentPeerIsDropped) {
   const auto process = start(identity(0));
   const Identity peer = identity(1);
@@ -404,6 +514,17 @@ TEST_F(Meshes, AVaultTakesOnlyShorterFrames) {
   connection.send(frame_of_a_piece(2 * mib));
   EXPECT_TRUE(run_until(loop, [&] { return closed || vault->pieces.size() > 1; }));
   EXPECT_EQ(vault->pieces.size(), 1U);
+}
+
+TEST_F(Meshes, ADoorMaySendNothingLongerThanABatch) {
+  const auto replica = start(identity(0));
+  const Identity door = identity(1, listed_port + 1, Role::door);
+  HeldEnd link(loop, knock(door.key, door.lease).value());
+  link.connection.send(frame_of_a_piece(limits::batch_bytes));
+  ASSERT_TRUE(run_until(loop, [&] { return !replica->pieces.empty(); }));
+  link.connection.send(frame_of_a_piece(2 * limits::batch_bytes));
+  EXPECT_TRUE(run_until(loop, [&] { return link.is_closed && replica->peers.empty(); }));
+  EXPECT_EQ(replica->pieces.size(), 1U);
 }
 
 // C32. Each link is sent so little that the kernel takes it all.

@@ -6,6 +6,7 @@
 #include <map>
 #include <sstream>
 
+#include "fakes/test_cluster.hpp"
 #include "loop_helpers.hpp"
 #include "net/door_server.hpp"
 #include "net/frames.hpp"
@@ -53,8 +54,7 @@ class Shedding : public testing::Test, public CallerLogic {
     const std::vector<Session> gateway = call(1, 0);
     const std::vector<Session> others = call(count, member);
     Bytes request;
-    append_frame(request, encode(ToDoor{Submit{GatewayRequest{
-                              .order = {.operations = std::vector<Operation>(1024, Transfer{})}}}}));
+    append_frame(request, encode(ToDoor{Submit{fakes::unsigned_request(1024)}}));
     send(gateway[0], ByteView(request).first(48 * kib));
     for (const Session& other : others) send(other, ByteView(request).first(32 * kib));
     EXPECT_TRUE(run_until(loop, [&] { return keys.size() * 32 * kib <= budget; }));
@@ -74,7 +74,7 @@ class Shedding : public testing::Test, public CallerLogic {
 
   std::size_t unread_bytes() const {
     const std::string own =
-        fmt::format("{:08X}:{:04X}", __builtin_bswap32(door->address().ip), door->address().port);
+        fmt::format("{:08X}:{:04X}", __builtin_bswap32(door->address().ip.v4()), door->address().port);
     std::ifstream table("/proc/self/net/tcp");
     std::size_t total = 0;
     for (std::string line, number, local, remote, state, queues; std::getline(table, line);) {

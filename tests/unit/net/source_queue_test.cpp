@@ -43,6 +43,23 @@ TEST(SourceQueue, AWholeNetworkOfAddressesGetsOneTurn) {
   EXPECT_EQ(honest_turns, 5);
 }
 
+TEST(SourceQueue, AnIPv6NetworkDisplacesOnlyItself) {
+  const auto in_network = [](u8 network, u8 host) {
+    return IpAddress::from_v6({10, 1, 0, 1, 0, network, host, host});
+  };
+  SourceQueue queue;
+  queue.insert(honest, 1);
+  queue.insert(in_network(1, 1), 2);
+  for (u8 id = 3; id < 200; ++id) queue.insert(in_network(2, id), id);
+  EXPECT_EQ(queue.oldest_of_heaviest(), 3U);
+  std::map<u64, int> turns;
+  for (int turn = 0; turn < 20; ++turn) ++turns[queue.next_in_turn()];
+  EXPECT_EQ(turns[1], 10);
+  EXPECT_EQ(turns[2], 5);
+  EXPECT_TRUE(queue.is_outweighed(in_network(1, 1)));
+  EXPECT_TRUE(queue.erase(in_network(1, 1), 2));
+}
+
 TEST(SourceQueue, ASourceIsOutweighedOnlyByOneThatCanSpareAPlace) {
   SourceQueue queue;
   EXPECT_FALSE(queue.is_outweighed(honest));

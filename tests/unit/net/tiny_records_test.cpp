@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 
+#include "fakes/test_cluster.hpp"
 #include "loop_helpers.hpp"
 #include "net/door_connection.hpp"
 #include "net/door_server.hpp"
@@ -85,8 +86,7 @@ TEST_F(TinyRecords, OfStrangersDelayNobody) {
 TEST_F(TinyRecords, EndTheConnectionOnlyBeyondWhatTheProtocolAllows) {
   const std::vector<Session> sessions = strangers(2);
   Bytes stream;
-  append_frame(stream, encode(ToDoor{Submit{GatewayRequest{
-                           .order = {.operations = std::vector<Operation>(600, Transfer{})}}}}));
+  append_frame(stream, encode(ToDoor{Submit{fakes::unsigned_request(600)}}));
   const auto send_in_records = [&](const Session& session, std::size_t tiny) {
     for (ByteView rest = stream; !rest.empty();) {
       const ByteView record =

@@ -126,12 +126,12 @@ TEST_F(Checks, AListOfWardensMustBeSignedAndInOrder) {
 }
 
 TEST_F(Checks, OnlyTheOperatorsOrderOfSerialZeroNeedsNoSignature) {
-  EXPECT_TRUE(is_authentic(cluster, OperatorRequest{{0, FundAccount{1, 1}}}));
-  EXPECT_FALSE(is_authentic(cluster, OperatorRequest{{1, FundAccount{1, 1}}}));
+  EXPECT_TRUE(is_authentic(cluster, NumberedRequest{numbered_command(0, FundAccount{1, 1})}));
+  EXPECT_FALSE(is_authentic(cluster, NumberedRequest{numbered_command(1, FundAccount{1, 1})}));
 }
 
 TEST_F(Checks, TheOperatorAfterTheLastSignsNothing) {
-  OperatorRequest request = keys.request(OperatorOrder{1, FundAccount{1, 1}});
+  NumberedRequest request = keys.request(numbered_command(1, FundAccount{1, 1}));
   request.signatures.back().index = static_cast<u16>(cluster.genesis().operators.size());
   EXPECT_FALSE(is_authentic(cluster, request));
 }
@@ -162,7 +162,7 @@ TEST_F(Checks, ATagKeyIsASecretOfTwoKeysInOneCluster) {
 
 TEST_F(Checks, ABatchsDigestCoversEveryByte) {
   const SharedBatch batch =
-      make_batch({{1}, {2, 3}, {4, 5}, 6, Digest{7}}, {keys.request(0, {Transfer{1, 2, 3, 4}})});
+      make_batch({{1}, {2, 3}, {4, 5}, 6, Digest{7}}, {keys.request(0, {MakeTransfer{2, 3, 4}})});
   const Bytes bytes = encode(batch);
   EXPECT_EQ(decode<SharedBatch>(bytes).value()->digest(), batch->digest());
   for (std::size_t place = 0; place < bytes.size(); ++place) {
@@ -174,14 +174,14 @@ TEST_F(Checks, ABatchsDigestCoversEveryByte) {
 }
 
 TEST_F(Checks, AnAnswerIsIncludedOnlyAsItWasExecuted) {
-  const Result result{Digest{1}, {{Outcome::insufficient_funds}}};
+  const Result result{Digest{1}, OperatorResult{.verdict = Verdict::invalid}};
   MerkleTree tree;
   for (const Digest& leaf : {digest_of(result), Digest{2}, Digest{3}}) tree.append(leaf);
   const auto attested =
       std::make_shared<const AttestedHeader>(keys.attest({.result_count = 3, .results_root = tree.root()}));
   Answer answer{result, 0, MerklePaths(tree).of(0), {}, attested};
   EXPECT_TRUE(is_included(answer));
-  answer.result.operations[0].outcome = Outcome::ok;
+  answer.result.body = OperatorResult{.verdict = Verdict::ok};
   EXPECT_FALSE(is_included(answer));
 }
 

@@ -19,7 +19,7 @@ void expect_only_the_exact_encoding_decodes(const T& value) {
 }
 
 TEST(Codec, EveryFamilyOfMessagesRoundTrips) {
-  const GatewayRequest request{{.gateway = 3, .operations = {Transfer{.id = 1}, ReadNextId{}}}};
+  const GatewayRequest request{{.gateway = 3, .operations = 2, .body = {1, 2, 3}}, {}, {Tag{4}}};
   expect_only_the_exact_encoding_decodes<ToDoor>(Submit{request});
   expect_only_the_exact_encoding_decodes<FromDoor>(DoorStanding{.attested = AttestedHeader{}});
   expect_only_the_exact_encoding_decodes<PeerMessage>(make_batch({}, {request}));

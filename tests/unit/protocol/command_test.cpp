@@ -56,14 +56,17 @@ TEST(GatewayCommands, TakeUnderSixtyBytesForATransferOrAHoldBesidesItsTexts) {
 }
 
 TEST(NumberedCommands, HaveTheDigestsThatOperatorsSignedInFormat1) {
-  const auto check = [](const auto& action) {
-    EXPECT_EQ(numbered_command(7, action).digest(), digest_of(OperatorOrder{7, action}));
+  const auto digest = [](const NumberedAction& action) {
+    return to_hex(numbered_command(7, action).digest());
   };
-  check(OpenAccounts{1, 2, {3}});
-  check(FundAccount{1, 2, {3}});
-  check(AdmitGateway{1, 2, {3}});
-  check(RevokeGateway{1});
-  check(SetTime{Time{1s}});
+  EXPECT_EQ(digest(OpenAccounts{1, 2, {3}}),
+            "99b03c0b817386dd292bafe74e842768d83763ba054e3a9ffdc29bbffad12257");
+  EXPECT_EQ(digest(FundAccount{1, 2, {3}}),
+            "d0261f71cc9fbedd3616787a0cd0e70870a6dd32dc89e51fb0d4585f805ed27d");
+  EXPECT_EQ(digest(AdmitGateway{1, 2, {3}}),
+            "6bfeb07b959693c4986447792064e818f7da14cae9df7c0f7009bb0f3cc7b65e");
+  EXPECT_EQ(digest(RevokeGateway{1}), "729a46f46c6cc042b397c8ef2925ebceb88b1bdbd84746ce7c2fb9f4259cb8fb");
+  EXPECT_EQ(digest(SetTime{Time{1s}}), "db445854129921678dfd3b8a4f53d8de098fd2e3518beb90e54bd16553b84174");
 }
 
 TEST(KeyDigests, DependOnTheLedgerTheBookAndTheKey) {

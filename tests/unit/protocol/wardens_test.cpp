@@ -73,7 +73,13 @@ TEST_F(ReplacedWardens, EachLeasesAndSeatsOnlyIncarnationsOfItsOwnTerm) {
   Verifier verifier(cluster);
   EXPECT_FALSE(verifier.is_genuine(endorsement(1, old_key, first, {}).lease));
   EXPECT_FALSE(verifier.is_genuine(endorsement(1, old_key, first, list).lease));
-  EXPECT_FALSE(verifier.is_genuine(endorsement(1, new_key, {7}, list).lease));
+  EXPECT_FALSE(verifier.is_genuine(endorsement(1, new_key, start_of_term(2) + 1, list).lease));
+  // The exception is a replica that it resumes.
+  LeaseTerms resumed = endorsement(1, new_key, {7}, list).lease.terms;
+  EXPECT_TRUE(verifier.is_live(grant_lease(cluster, new_key, resumed), resumed.starts));
+  EXPECT_FALSE(verifier.is_genuine(grant_lease(cluster, old_key, resumed)));
+  resumed.role = Role::vault;
+  EXPECT_FALSE(verifier.is_genuine(grant_lease(cluster, new_key, resumed)));
   const auto hands_over = [&](const SigningKey& key, Incarnation to, const SignedWardenList& wardens) {
     const HandoverOrder order{1, {1}, to};
     return is_authentic(cluster, HandoverRequest{order, cluster.sign(key, digest_of(order)), wardens});

@@ -18,9 +18,9 @@ struct BatchTracing : testing::Test {
     tracer.on_arrival(writer, *batch, at(0));
     tracer.on_effects({.persist = {batch}}, 7, at(0));
     tracer.on_synced(6, at(0));
-    tracer.on_synced(7, at(1));
     const Summary summary{.lanes = {{batch->lane, batch->run, 1, {batch->digest()}}}};
-    for (const int ms : {3, 4}) send(std::make_shared<const SignedSummary>(SignedSummary{summary}), ms);
+    for (const int ms : {1, 2}) send(std::make_shared<const SignedSummary>(SignedSummary{summary}), ms);
+    tracer.on_synced(7, at(3));
   }
   void vote(View view, int prepared_ms, int locked_ms, int committed_ms) {
     const Ballot ballot{block.epoch, view, block.height};
@@ -34,7 +34,7 @@ struct BatchTracing : testing::Test {
     LaneTimes times = tracer.on_executed(block, at(finished_ms));
     std::vector<u32> stages;
     for (const BatchTimes& one : times[batch->lane]) {
-      for (std::size_t stage = index_of(Stage::batch_sync); stage <= index_of(Stage::execute); ++stage)
+      for (std::size_t stage = index_of(Stage::acknowledge); stage <= index_of(Stage::execute); ++stage)
         stages.push_back(one.stages[stage] / 1000);
     }
     return stages;

@@ -31,7 +31,7 @@ struct OtherSeatsQueries : testing::Test {
   // The seat's door repeats one signed query, as if from that many connections. No time passes.
   void flood(Seat seat, GatewayId gateway, u64 count) {
     const SigningKey key = keys.gateway_key(gateway);
-    FindVerdict find{seat, gateway, 1, 1};
+    FindVerdict find{seat, gateway, gateway, 1, 1};
     find.signature = cluster.sign(key, query_digest(find));
     for (u64 caller = 0; caller < count; ++caller) {
       queries.on_query(seat + 1U, seat != own_seat ? std::optional(seat) : std::nullopt,
@@ -109,6 +109,23 @@ TEST_F(OtherSeatsQueries, AreChargedToTheirSeatAndNotToTheMember) {
   EXPECT_EQ(payers[own_seat].size(), institutions);
   for (const Seat seat : {1, 2, 3}) EXPECT_EQ(payers[seat].size(), 1U) << seat;
   EXPECT_EQ(all.size(), institutions + 3);
+}
+
+TEST_F(OtherSeatsQueries, CanUseAFollowersSignatureOnlyNearItsCursor) {
+  runtime.drive([this] { return queries.poll(); });
+  const SigningKey key = keys.gateway_key(0);
+  const auto after = [](SequenceNumber sequence) { return PageQuery{0, FeedAfter{sequence}, 10, true}; };
+  const auto is_admitted = [&](const PageQuery& page, const Signature& signature) {
+    queries.on_query(2, Seat{1}, {1, key.public_key(), ReadPage{1, page, signature}}, &state);
+    serve();
+    return !queries.take_admitted(state).empty();
+  };
+  const Signature signature = cluster.sign(key, query_digest(ReadPage{1, after(5)}));
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_FALSE(is_admitted(after(5), {}));
+    EXPECT_TRUE(is_admitted(after(ReadPage::signed_span - 1), signature));
+    EXPECT_FALSE(is_admitted(after(ReadPage::signed_span), signature));
+  }
 }
 
 }  // namespace

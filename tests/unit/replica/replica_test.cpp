@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/overloaded.hpp"
 #include "protocol/query_source.hpp"
 #include "storage/fork_notice.hpp"
 #include "unit/replica/lone_replica.hpp"
@@ -22,7 +23,7 @@ struct OneReplica : testing::Test, LoneReplica {
     return ballot;
   }
 
-  Request payment(TransferId id = 1) { return keys.request(0, {Transfer{id, 0, 1, 5}}); }
+  Request payment() { return keys.request(0, {MakeTransfer{0, 1, 5}}); }
 
   bool is_in_own_lane(const Request& request) const {
     return std::ranges::any_of(peers.sent<OrderingMessage, SharedBatch>(), [&](const SharedBatch& batch) {
@@ -162,7 +163,7 @@ TEST_F(OneReplica, ReplaysNoBatchThatHasChangedInAnOlderLogFile) {
   execute({request});
   settle(1s);
   resume();
-  const Bytes order = encode(std::get<GatewayRequest>(request).order);
+  const Bytes order = encode(std::get<GatewayRequest>(request).command);
   for (const std::string& name : files.names()) {
     Bytes bytes = *files.peek(name);
     if (const auto found = std::ranges::search(bytes, order)) found.back() ^= 1;
@@ -239,10 +240,10 @@ TEST_F(OneReplica, LeavesADurableForkNoticeWithWhatEachSideSigned) {
 }
 
 TEST_F(OneReplica, VouchesForNoForgeryInItsOwnLaneAndGoesOnWithoutIt) {
-  GatewayRequest unsigned_payment = keys.request(0, {Transfer{1, 0, 1, 5}});
+  GatewayRequest unsigned_payment = keys.request(0, {MakeTransfer{0, 1, 5}});
   unsigned_payment.signature[0] ^= 1;
   unsigned_payment.tags.resize(seats);
-  const OperatorRequest unsigned_funding{{1, FundAccount{0, 5}}};
+  const NumberedRequest unsigned_funding{numbered_command(1, FundAccount{0, 5})};
   const Request good = payment();
   ask(call(keys.gateway_key(0)), Submit{unsigned_payment});
   ask(call(keys.operator_key(0)), Submit{unsigned_funding});
@@ -259,7 +260,7 @@ TEST_F(OneReplica, TakesARequestOnlyFromAConnectionThatMaySendIt) {
   };
   const std::vector<std::pair<SigningKey, Request>> senders{
       {keys.gateway_key(0), payment()},
-      {keys.operator_key(0), keys.request(OperatorOrder{1, FundAccount{0, 5}})},
+      {keys.operator_key(0), keys.request(numbered_command(1, FundAccount{0, 5}))},
       {keys.warden_key(3), keys.request(HandoverOrder{3, {1}, {2}})}};
   for (const auto& [key, request] : senders) {
     EXPECT_FALSE(is_taken_from(keys.gateway_key(1), request));
@@ -287,7 +288,7 @@ TEST_F(OneReplica, HoldsEachKeyThatMayReadTheLedgerToAQuota) {
     EXPECT_GT(taken, 0);
     EXPECT_LT(taken, 100);
   }
-  const Request funding = keys.request(OperatorOrder{1, FundAccount{0, 5}});
+  const Request funding = keys.request(numbered_command(1, FundAccount{0, 5}));
   ask(call(keys.operator_key(0)), Submit{funding});
   settle(200ms);
   EXPECT_TRUE(is_in_own_lane(funding));
@@ -303,8 +304,10 @@ TEST_F(OneReplica, ShowsHistoryOnlyToThoseWhoseItIs) {
   EXPECT_TRUE(shows_entries(0, walk_by(0)));
   EXPECT_FALSE(shows_entries(1, walk_by(0)));
   EXPECT_FALSE(shows_entries(1, walk_by(1)));
-  EXPECT_TRUE(shows_entries(0, FindVerdict{1, 0, 1, 1}));
-  EXPECT_FALSE(shows_entries(1, FindVerdict{1, 0, 1, 1}));
+  EXPECT_TRUE(shows_entries(0, FindVerdict{1, 0, 0, 1, 1}));
+  EXPECT_FALSE(shows_entries(1, FindVerdict{1, 0, 0, 1, 1}));
+  EXPECT_FALSE(shows_entries(1, FindVerdict{1, 1, 0, 1, 1}));
+  EXPECT_TRUE(shows_entries(2, FindVerdict{1, 2, 0, 1, 1})) << "a gateway of the same member";
   const auto shows_journal = [&](const SigningKey& key) {
     ask(call(key), signed_by(key, ReadJournal{1, 0, 1}));
     return !told_callers<JournalRun>().back().entries.empty();
@@ -321,12 +324,14 @@ TEST_F(OneReplica, TakesNoDoorsWordForWhoAsksAboutHistory) {
     deliver(door, ForwardedQuery{7, asker.public_key(), query});
     return std::ranges::any_of(peers.sent<DoorLinkMessage, QueryReply>(), [](const QueryReply& sent) {
       return sent.caller == 7 &&
-             std::visit([](const auto& kind) { return !kind.entries.empty(); }, sent.reply);
+             std::visit(Overloaded{[](const PageReply& kind) { return !kind.page.entries.empty(); },
+                                   [](const auto& kind) { return !kind.entries.empty(); }},
+                        sent.reply);
     });
   };
   const SigningKey owner = keys.gateway_key(0);
   const SigningKey other = keys.gateway_key(1);
-  const FindVerdict find{1, 0, 1, 1};
+  const FindVerdict find{1, 0, 0, 1, 1};
   const ReadJournal read{1, 0, 1};
   EXPECT_TRUE(shows(own_door, owner, signed_by(owner, find)));
   EXPECT_FALSE(shows(own_door, owner, signed_by(own_door.key, find)));
@@ -340,7 +345,7 @@ TEST_F(OneReplica, TakesNoDoorsWordForWhoAsksAboutHistory) {
 
   // The same holds for another seat's door that names this seat as the source.
   const Identity far_door = keys.identity(2, Role::door);
-  const FindVerdict far_find{with_source(1, own_seat), 0, 1, 1};
+  const FindVerdict far_find{with_source(1, own_seat), 0, 0, 1, 1};
   const ReadJournal far_read{with_source(1, own_seat), 0, 1};
   EXPECT_TRUE(shows(far_door, owner, signed_by(owner, far_find)));
   EXPECT_FALSE(shows(far_door, owner, signed_by(far_door.key, far_find)));
@@ -365,7 +370,7 @@ TEST_F(OneReplica, AnswersAnotherSeatsQueryOnlyIfADoorPassesItOn) {
 TEST_F(OneReplica, GivesItsOwnDoorHalfOfItsTimeWhileAllOtherSeatsFloodIt) {
   execute({payment()});
   const SigningKey asker = keys.gateway_key(0);
-  const FindVerdict find = signed_by(asker, FindVerdict{with_source(1, own_seat), 0, 1, 1});
+  const FindVerdict find = signed_by(asker, FindVerdict{with_source(1, own_seat), 0, 0, 1, 1});
   constexpr u64 own_callers = 600;  // the other doors' callers have higher numbers
   for (Seat seat = 0; seat < seats; ++seat) deliver(keys.identity(seat, Role::door), FetchRegistryPage{});
   for (Seat seat = 0; seat < seats; ++seat) {

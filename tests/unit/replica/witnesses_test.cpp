@@ -141,6 +141,21 @@ TEST_F(ReplicasWitnesses, ANewConnectionBeginsWithAWhole) {
   EXPECT_EQ(locks_in(last_piece(0)).size(), 1U);
 }
 
+TEST_F(ReplicasWitnesses, AnAnswerAfterTheTimeoutCountsAndItsConnectionIsUsedAgain) {
+  start_and_write_to_all();
+  const LogMark first = vote(lock_at(1));
+  settle(3s);
+  witnesses.on_down(0);
+  settle(20s);
+  answer(0);
+  answer(1);
+  ASSERT_EQ(witnesses.witnessed(), first);
+  const LogMark second = vote(lock_at(2));
+  answer(0);
+  answer(1);
+  EXPECT_EQ(witnesses.witnessed(), second);
+}
+
 TEST_F(ReplicasWitnesses, AResumedProcessReadsAllButOneBeforeItWritesAndJoinsThem) {
   start(false, {.records = {lock_at(1, 2), lock_at(2)}});
   show(0, {{.records = {lock_at(1, 1)}}, {.records = {lock_at(3)}}});

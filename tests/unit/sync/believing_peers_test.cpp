@@ -178,6 +178,16 @@ TEST_F(StateTransfers, KeepNoPieceThatTheNextTargetLacks) {
   EXPECT_TRUE(is_complete_with(agreed.manifest, agreed.pages));
 }
 
+// The disk may be slower than the sources.
+TEST_F(StateTransfers, StallOnlyWhileAPieceIsMissing) {
+  transfer.aim_at(agreed.name);
+  settle(1min);
+  EXPECT_TRUE(transfer.is_stalled());
+  ASSERT_TRUE(is_complete_with(agreed.manifest, agreed.pages));
+  settle(1min);
+  EXPECT_FALSE(transfer.is_stalled());
+}
+
 // Two faulty seats have the oldest links, and sites are 30 ms apart. Each of those links sits on its request,
 // and sends a false piece just before another would be asked.
 struct HoardedPieces : Laggards, PeerLinks {

@@ -57,12 +57,12 @@ TEST_F(Executions, TakeEachBatchOnce) {
 TEST_F(Executions, GiveEachRequestOfABatchItsOwnResult) {
   std::vector<Request> requests;
   for (const Amount amount : {1, 2000, 1, 0})
-    requests.emplace_back(keys.request(0, {Transfer{requests.size() + 1, 0, 1, amount}}));
-  const std::array outcomes{Outcome::ok, Outcome::insufficient_funds, Outcome::ok, Outcome::invalid};
+    requests.emplace_back(keys.request(0, {MakeTransfer{0, 1, amount}}));
+  const std::array outcomes{Verdict::ok, Verdict::insufficient_funds, Verdict::ok, Verdict::invalid};
   const Execution execution = execute(block_with(make_batch(header_after({}, opening(0)), requests)));
   for (std::size_t index = 0; index < requests.size(); ++index) {
     EXPECT_EQ(results_of(execution).at(index).request, request_digest(requests[index]));
-    EXPECT_EQ(results_of(execution)[index].operations.at(0).outcome, outcomes[index]);
+    EXPECT_EQ(results_of(execution)[index].for_gateway()->calls.at(0).verdict, outcomes[index]);
   }
 }
 
@@ -149,15 +149,26 @@ TEST_F(Executions, RefuseACheckpointWhoseRosterOrEpochIsNotItsHeaders) {
 
 TEST_F(Executions, ShowTheDoorARevocationOrANewKeyAtOnce) {
   Executor executor(runtime, first_state());
-  const auto order = [&](u64 serial, const OperatorAction& action) {
+  const auto order = [&](u64 serial, const NumberedAction& action) {
     executor.execute_here({{}, Height{serial}},
-                          {make_batch({}, {keys.request(OperatorOrder{serial, action})})});
+                          {make_batch({}, {keys.request(numbered_command(serial, action))})});
   };
   order(1, RevokeGateway{0});
   EXPECT_FALSE(executor.gateway(0));
   const PublicKey key = fakes::test_key("new").public_key();
   order(2, AdmitGateway{1, 1, key});
   EXPECT_EQ(executor.gateway(1).value().key, key);
+  executor.execute_here({{}, Height{3}}, {make_batch({}, {keys.request(stop_command(StopGateway{2}))})});
+  EXPECT_FALSE(executor.gateway(2));
+}
+
+TEST_F(Executions, HaltAtABlockThatRaisesTheVersionBeyondThisRelease) {
+  Executor executor(runtime, first_state());
+  const Request raise = keys.request(numbered_command(1, RaiseVersion{newest_ledger_version + 1}));
+  executor.start({{}, Height{1}}, {make_batch({}, {raise}), first});
+  EXPECT_FALSE(executor.take_finished());
+  EXPECT_EQ(executor.height(), Height{0});
+  EXPECT_TRUE(runtime.halted());
 }
 
 TEST_F(Executions, ACheckpointIsWrittenOnlyOnceItsBlockIsInTheLogAndOfferedOnlyOnceOnDisk) {

@@ -75,9 +75,11 @@ TEST_F(FirstDisks, DateNoEntryBeforeTheInventedOnes) {
   const Cluster trial = cluster();
   Ledger ledger = preloaded(2);
   StateMachine state = StateMachine::restore(trial, StateMachine::first_snapshot(trial, ledger)).value();
-  const SharedBatch batch = make_batch({.number = 1}, {OperatorRequest{{1, FundAccount{0, 1}}}});
+  const SharedBatch batch =
+      make_batch({.number = 1}, {NumberedRequest{numbered_command(1, FundAccount{0, 1})}});
   state.execute(Block{.height = Height{1}, .time = fakes::start_of_time - 1h}, {batch});
-  EXPECT_GE(state.ledger().journal().entry(trial.invented_entries()).time, fakes::start_of_time);
+  EXPECT_GE(decode_entry(state.ledger().journal().entry(trial.invented_entries())).value().time,
+            fakes::start_of_time);
 }
 
 TEST_F(FirstDisks, HoldTheRecoveredLedgerThatWasSigned) {

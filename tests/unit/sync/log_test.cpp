@@ -122,6 +122,28 @@ TEST_F(LogTest, DamageAfterTheLastVoteCostsNoVote) {
   }
 }
 
+TEST_F(LogTest, NoVoteButAFilesFirstWaitsForTheFileToGrow) {
+  vote_and_sync(1);
+  scheduler.run_for(1ms);
+  const std::size_t first_size = newest_file().size();
+  while (end_of_frames() < 3 * first_size) {
+    const std::size_t size_before = newest_file().size();
+    for (int record = 0; record < 1000; ++record) vote(2);
+    vote_and_sync(2);
+    ASSERT_EQ(newest_file().size(), size_before);
+    scheduler.run_for(1ms);
+  }
+  files.cut_power();
+  EXPECT_EQ(read_again().value().records.size() % 1001, 1U);
+}
+
+TEST_F(LogTest, AReplicaThatDoesNotVoteWritesNoZeros) {
+  log.append(ExecutedBlock{{.height = {1}}});
+  runtime.wake();
+  scheduler.run_for(100ms);
+  EXPECT_EQ(newest_file().size(), end_of_frames());
+}
+
 // These bytes, and then a terabyte that takes no room.
 struct HollowFile final : File {
   explicit HollowFile(Bytes first) : start(std::move(first)) {}
@@ -238,7 +260,8 @@ TEST_F(LogTest, OldFilesGoOnceNoBlockInThemIsNeeded) {
   vote_and_sync(5);
   log.drop_through(Height{3});
   scheduler.run_for(1s);
-  EXPECT_EQ(files.names().size(), 2U);
+  EXPECT_EQ(files.names().size(), 3U);
+  EXPECT_EQ(files.names().front(), "dropped-log.partial");
   EXPECT_EQ(log.find(Height{3}), nullptr);
   EXPECT_EQ(log.find(Height{4})->read().value().block.height, Height{4});
 }

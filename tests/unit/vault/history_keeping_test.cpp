@@ -46,6 +46,16 @@ TEST_F(Keeping, SegmentsThatVanishBelowTheirIndexesAllComeBack) {
   expect_whole(stores[0], {0, 130});
 }
 
+TEST_F(Keeping, TheCensusTakesNoOtherJournalsSegmentForOneThatIsGone) {
+  settle(300);
+  const std::string file = fakes::segment_file(stores[0], 270).value();
+  stores[0].put(file_name_of({{ObjectKind::segment, {0, 270}}}), *stores[0].peek(file));
+  ASSERT_TRUE(stores[0].remove(file));
+  start_vault(0, {});
+  ASSERT_TRUE(scheduler.run_until([&] { return vault(0).census == Census::complete; }, 5s));
+  EXPECT_NE(stores[0].peek(file), nullptr);
+}
+
 TEST_F(Keeping, AReplicaKeepsASegmentUntilAQuorumOfSeatsHoldsIt) {
   fakes::MemoryFiles second_disk;
   const VaultProcess second_of_one_seat(*this, 1, second_disk);

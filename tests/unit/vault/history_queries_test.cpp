@@ -1,5 +1,6 @@
 // Statements, old verdicts and the auditor's reads, wherever the entries are.
 
+#include "fakes/known_bug.hpp"
 #include "unit/vault/history_world.hpp"
 
 namespace keelhold::history_test {
@@ -20,8 +21,8 @@ class Queries : public HistoryWorld {
 
   // About an entry that only the vaults have, from a caller of its own.
   void ask_for_old_verdict(u64 number) {
-    const JournalEntry& entry = entries[number % (10 * segment_entries)];
-    replicas[0]->archive.on_query(number, FindVerdict{number, entry.gateway, entry.id, entries.size()});
+    const Written& entry = entries[number % (10 * segment_entries)];
+    replicas[0]->archive.on_query(number, entry.question(number, entries.size()));
   }
 
   std::size_t verdicts_given() const {
@@ -44,9 +45,8 @@ TEST_F(Queries, EveryRunIsCutAndProvedAtEveryEarlierSizeOfTheJournal) {
   for (u64 journal_size = 1; journal_size <= entries.size(); ++journal_size) {
     for (Position start = 0; start < journal_size; start += segment_entries) {
       const auto run = ask<JournalRun>(0, ReadJournal{1, start, 1000, journal_size});
-      EXPECT_EQ(run.entries.size() / JournalEntry::encoded_bytes,
-                std::min(segment_entries, journal_size - start));
-      expect_proved({start, entries[start], run.path}, start, journal_size);
+      EXPECT_EQ(run.entries.size() / entry_bytes, std::min(segment_entries, journal_size - start));
+      expect_proved({start, entries[start].shown(), run.path}, start, journal_size);
     }
     EXPECT_TRUE(ask<JournalRun>(0, ReadJournal{1, journal_size, 1, journal_size}).entries.empty());
   }
@@ -66,8 +66,8 @@ TEST_F(Queries, AnAuditorsRunIsProvedAndEndsAtTheSizeThatItNames) {
   for (const u64 size : {segment_entries + 3, 6 * segment_entries, entries.size() - 1}) {
     for (Position start = 0; start < size; ++start) {
       const auto run = ask<JournalRun>(0, ReadJournal{1, start, 100, size});
-      expect_proved({start, entries[start], run.path}, start, size);
-      EXPECT_EQ(run.entries.size() / JournalEntry::encoded_bytes,
+      expect_proved({start, entries[start].shown(), run.path}, start, size);
+      EXPECT_EQ(run.entries.size() / entry_bytes,
                 std::min(size - start, segment_entries - start % segment_entries));
     }
     EXPECT_TRUE(ask<JournalRun>(0, ReadJournal{1, size, 100, size}).entries.empty());
@@ -88,7 +88,7 @@ TEST_F(Queries, AQueryAheadOfExecutionWaitsBriefly) {
   scheduler.after(100ms, [&] { grow_to(20); });
   expect_verdict(0, 2, 20);
   const Time asked = scheduler.now();
-  EXPECT_TRUE(found(FindVerdict{1, entries[2].gateway, entries[2].id, 21}).empty());
+  EXPECT_TRUE(found(entries[2].question(1, 21)).empty());
   EXPECT_LE(scheduler.now() - asked, 1s);
 }
 
@@ -100,9 +100,9 @@ TEST_F(Queries, NothingIsShownThatTheCallerMayNotSeeOrCannotCheck) {
     EXPECT_EQ(found(WalkAccount{1, 1, 1, start, 1, size}).size(), std::ranges::count(own, start)) << start;
   }
   for (const Position position : {Position{3}, size - 1}) {
-    EXPECT_TRUE(found(FindVerdict{1, entries[position].gateway, entries[position].id, position}).empty());
+    EXPECT_TRUE(found(entries[position].question(1, position)).empty());
   }
-  EXPECT_TRUE(found(FindVerdict{1, 0, u64{1} << 60, size}).empty());
+  EXPECT_TRUE(found(FindVerdict{1, 0, 0, u64{1} << 60, size}).empty());
   EXPECT_TRUE(found(WalkAccount{1, 1, 1, own[0], 0, size}).empty());
   EXPECT_TRUE(found(WalkAccount{1, 1, 1, no_position, 5, no_position}).empty());
   EXPECT_TRUE(ask<JournalRun>(0, ReadJournal{1, no_position, 5}).entries.empty());
@@ -189,7 +189,8 @@ TEST_F(Queries, ASeatThatGarblesEverythingHarmsNobody) {
       const std::vector<Position> own = statement_of(account, entries.size());
       if (own.empty()) continue;
       std::size_t rank = 0;
-      for (const ProvenEntry& proven : found(WalkAccount{1, 0, account, own[0], 100, entries.size()})) {
+      for (const ProvenEntry& proven :
+           found(WalkAccount{1, ledger.owner(account).value(), account, own[0], 100, entries.size()})) {
         expect_proved(proven, own.at(rank++), entries.size());
       }
     }
@@ -222,6 +223,22 @@ TEST_F(Queries, VaultsThatAreAllSlowAreNotEachAskedEverything) {
   EXPECT_LE(look_ups, 2 * queries + seats);
 }
 
+TEST_F(Queries, AreAnsweredInTheEndThoughEveryVaultTakesFiveSeconds) {
+  settle(30 * segment_entries + 3);
+  for (const auto& vault : vaults) {
+    vault->tamper = [](HistoryMessage& message) {
+      return std::holds_alternative<LookedUp>(message) ? 5s : 0s;
+    };
+  }
+  bool is_answered = false;
+  for (u64 attempt = 0; attempt < 50 && !is_answered; ++attempt)
+    is_answered = !found(entries[0].question(attempt, entries.size())).empty();
+  for (const auto& vault : vaults) vault->tamper = nullptr;
+  expect_verdict(0, 0, entries.size());
+  const KnownBug known("R282");
+  EXPECT_TRUE(is_answered);
+}
+
 TEST_F(Queries, DamageMetByAQueryIsBypassedAndRepairedAtOnce) {
   settle(30 * segment_entries + 3);
   damage(stores[0], 2, 0);
@@ -230,6 +247,8 @@ TEST_F(Queries, DamageMetByAQueryIsBypassedAndRepairedAtOnce) {
   expect_verdict(0, 29 * segment_entries, entries.size());
   scheduler.run_for(200ms);
   EXPECT_EQ(vaults[0]->vault.report().repaired, 1U);
+  // The newer verdict came from memory, so only an auditor meets the damage on the replica's disk.
+  expect_journal(0);
 }
 
 TEST_F(Queries, AnInstitutionWithAnyNumberOfCallersDoesNotShutAnotherOut) {
@@ -237,13 +256,13 @@ TEST_F(Queries, AnInstitutionWithAnyNumberOfCallersDoesNotShutAnotherOut) {
   ReplicaProcess& door = *replicas[0];
   constexpr u64 flood = 20'000;
   for (u64 query = 0; query < flood; ++query)
-    door.archive.on_query(100 + query, FindVerdict{query, 0, u64{1} << 60, entries.size()}, 7);
+    door.archive.on_query(100 + query, FindVerdict{query, 0, 0, u64{1} << 60, entries.size()}, 7);
   door.runtime.wake();
   scheduler.run_for(50ms);
   for (u64 query = 0; query < flood; ++query)
-    door.archive.on_query(100 + flood + query, FindVerdict{query, 0, u64{1} << 60, entries.size()}, 7);
+    door.archive.on_query(100 + flood + query, FindVerdict{query, 0, 0, u64{1} << 60, entries.size()}, 7);
   door.replies.clear();
-  door.archive.on_query(1, FindVerdict{flood, entries[0].gateway, entries[0].id, entries.size()}, 8);
+  door.archive.on_query(1, entries[0].question(flood, entries.size()), 8);
   door.runtime.wake();
   scheduler.run_for(4s);
   const auto honest = std::ranges::find(door.replies, flood,
@@ -257,12 +276,12 @@ TEST_F(Queries, AFloodGetsOneReplyEachAndDoesNotShutOthersOut) {
   ReplicaProcess& door = *replicas[0];
   constexpr u64 flood = 20'000;
   for (u64 query = 0; query < flood; ++query) {
-    door.archive.on_query(100 + query % 10, FindVerdict{query, 0, u64{1} << 60, entries.size()});
+    door.archive.on_query(100 + query % 10, FindVerdict{query, 0, 0, u64{1} << 60, entries.size()});
   }
   const std::size_t refused = door.replies.size();
   EXPECT_GT(refused, flood / 2);
   door.replies.clear();
-  door.archive.on_query(1, FindVerdict{flood, entries[0].gateway, entries[0].id, entries.size()});
+  door.archive.on_query(1, entries[0].question(flood, entries.size()));
   door.runtime.wake();
   scheduler.run_for(4s);
   ASSERT_EQ(refused + door.replies.size(), flood + 1);
@@ -294,8 +313,7 @@ TEST_F(Queries, CallersGetNoEarlierPlaceByAskingMuchInAdvance) {
   for (const auto& vault : vaults) vault->tamper = [](HistoryMessage& /*message*/) { return 50ms; };
   ReplicaProcess& door = *replicas[0];
   for (u64 number = 100; number < 4100; ++number) {
-    door.archive.on_query(100 + number % 50,
-                          FindVerdict{number, entries[0].gateway, entries[0].id, entries.size()});
+    door.archive.on_query(100 + number % 50, entries[0].question(number, entries.size()));
   }
   const Time asked = scheduler.now();
   ask_for_old_verdict(1);
@@ -319,7 +337,7 @@ TEST_F(Queries, LongWalksDoNotKeepANewcomerFromItsTurn) {
   ReplicaProcess& door = *replicas[0];
   const Position newest = statement_of(1, entries.size()).front();
   for (u64 number = 100; number < 228; ++number)
-    door.archive.on_query(100 + number % 8, WalkAccount{number, 0, 1, newest, 256, entries.size()});
+    door.archive.on_query(100 + number % 8, WalkAccount{number, 1, 1, newest, 256, entries.size()});
   door.runtime.wake();
   scheduler.run_for(200ms);
   const Time asked = scheduler.now();
@@ -335,10 +353,10 @@ TEST_F(Queries, ADoorThatSeldomGetsRoundToThemTakesMoreStepsEachTime) {
   settle(30 * segment_entries + 3);
   ReplicaProcess& door = *replicas[0];
   door.runtime.pause();
-  const JournalEntry& newest = entries.back();
+  const Written& newest = entries.back();
   for (u64 turn = 0; turn < 10; ++turn) {
     for (u64 number = 50 * turn; number < 50 * (turn + 1); ++number) {
-      door.archive.on_query(number, FindVerdict{number, newest.gateway, newest.id, entries.size()});
+      door.archive.on_query(number, newest.question(number, entries.size()));
     }
     scheduler.run_for(20ms);
     door.archive.answer_queries();
@@ -378,15 +396,15 @@ TEST_F(QueriesLarge, ASourceCannotCutARunShortWithJunkThatIsNeverHashed) {
     return Duration{};
   };
   EXPECT_EQ(ask<JournalRun>(0, ReadJournal{1, 0, limits::entries_per_slice}).entries.size(),
-            limits::entries_per_slice * JournalEntry::encoded_bytes);
+            limits::entries_per_slice * entry_bytes);
 }
 
 TEST_F(QueriesLarge, ThousandsOfResendsAfterAFailoverAreAllAnswered) {
   settle(segment_entries + 1500);
   ReplicaProcess& door = *replicas[0];
   for (Position position = entries.size() - 3000; position < entries.size(); ++position) {
-    const JournalEntry& entry = entries[position];
-    door.archive.on_query(position / 2, FindVerdict{position, entry.gateway, entry.id, entries.size()});
+    const Written& entry = entries[position];
+    door.archive.on_query(position / 2, entry.question(position, entries.size()));
   }
   door.runtime.wake();
   scheduler.run_for(1s);

@@ -56,7 +56,7 @@ TEST_F(Repair, ASegmentDamagedAtADifferentChunkInEachSeatHeals) {
 TEST_F(Repair, OneIntactCopyOfEachChunkIsEnoughBesideAStoreWithAForgery) {
   settle(20);
   Bytes forged = *segments[2].entries;
-  for (u64 entry = 0; entry < segment_entries; ++entry) forged[entry * JournalEntry::encoded_bytes + 30] ^= 1;
+  for (u64 entry = 0; entry < segment_entries; ++entry) forged[entry * entry_bytes + 30] ^= 1;
   stores[0].put(name(0, 2), encode_object(shape, [&] {
                   ObjectContents contents = segment_contents(shape, 2, forged).value();
                   derive_rows(shape, contents);

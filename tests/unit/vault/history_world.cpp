@@ -1,5 +1,7 @@
 #include "unit/vault/history_world.hpp"
 
+#include "history/entries.hpp"
+
 namespace keelhold::history_test {
 
 Process::Process(HistoryWorld& world, Seat seat, Role role)
@@ -24,8 +26,9 @@ ReplicaProcess::ReplicaProcess(HistoryWorld& world, Seat seat, Files& files)
   runtime.drive([this] { return poll(); });
 }
 
-void ReplicaProcess::execute(const GatewayOrder& order) {
-  ledger.execute(order, fakes::start_of_time);
+void ReplicaProcess::execute(const Change& change) {
+  change(ledger.clearing());
+  ledger.append_written();
   for (SealedSegment& segment : ledger.journal().take_sealed()) archive.on_sealed(std::move(segment));
   runtime.wake();
 }
@@ -73,34 +76,46 @@ void HistoryWorld::destroy_vault(Seat seat) {
   stores[seat].wipe();
 }
 
-GatewayOrder HistoryWorld::next_order(bool may_void) {
+Change HistoryWorld::call(GatewayId gateway, std::vector<CallOperation> operations) {
+  const GatewayCommand command{.gateway = gateway, .key = ledger.gateway(gateway).value().key};
+  return
+      [command, body = CommandBody{{test.call(gateway, std::move(operations))}}](ClearingLedger& clearing) {
+        clearing.begin_block({}, {}, {});
+        GatewayResult result;
+        clearing.execute(command, &body, {}, result);
+      };
+}
+
+Change HistoryWorld::next_change(u64 room) {
   fakes::Random& random = scheduler.random();
   const Opening& opening = cluster.genesis().opening;
+  if (room >= opening.gateways && random.percent(3)) {
+    // It voids so many ids of each book.
+    return [count = Duration(random.between(1, 5))](ClearingLedger& clearing) {
+      clearing.skip_lost_ids(Time(count));
+    };
+  }
   const auto gateway = static_cast<GatewayId>(random.below(opening.gateways));
-  TransferId& id = next_ids_[gateway];
-  if (may_void && random.percent(10)) id += random.between(1, 5);
-  static const std::vector<PublicKey> keys = test.gateway_keys();
-  const Transfer transfer{id++, random.below(opening.accounts), random.below(opening.accounts), 1};
-  return {.gateway = gateway, .key = keys[gateway], .floor = transfer.id, .operations = {transfer}};
+  return call(gateway, {MakeTransfer{random.below(opening.accounts), random.below(opening.accounts), 1}});
+}
+
+void HistoryWorld::execute(const Change& change) {
+  change(ledger.clearing());
+  const Bytes written = ledger.clearing().take_entries();
+  ledger.journal().append(written);
+  for (const auto& replica : replicas) {
+    if (replica) replica->execute(change);
+  }
+  for (SealedSegment& segment : ledger.journal().take_sealed()) segments.push_back(std::move(segment));
+  const auto split = split_entries(written, ledger.journal().size() - entries.size());
+  for (const ByteView entry : split.value()) {
+    entries.push_back({Bytes(entry.begin(), entry.end())});
+    tree.append(entry_leaf(entry));
+  }
 }
 
 void HistoryWorld::grow_to(u64 journal_size) {
-  Journal& journal = ledger.journal();
-  while (journal.size() < journal_size) {
-    const GatewayOrder order = next_order(journal.size() + 2 <= journal_size);
-    ledger.execute(order, fakes::start_of_time);
-    for (const auto& replica : replicas) {
-      if (replica) replica->execute(order);
-    }
-    for (SealedSegment& segment : journal.take_sealed()) segments.push_back(std::move(segment));
-    for (Position next = entries.size(); next < journal.size(); ++next) {
-      const ByteView all =
-          next < journal.tail_start() ? ByteView(*segments.back().entries) : journal.tail_entries();
-      constexpr std::size_t size = JournalEntry::encoded_bytes;
-      entries.push_back(decode<JournalEntry>(all.subspan(next % segment_entries * size, size)).value());
-      tree.append(digest_of(entries.back()));
-    }
-  }
+  while (entries.size() < journal_size) execute(next_change(journal_size - entries.size()));
 }
 
 void HistoryWorld::grow_unheard(u64 journal_size) {
@@ -127,8 +142,8 @@ AttestedHeader HistoryWorld::attested() {
 std::vector<Position> HistoryWorld::statement_of(AccountId account, u64 journal_size) const {
   std::vector<Position> positions;
   for (Position position = journal_size; position-- > 0;) {
-    const JournalEntry& entry = entries[position];
-    const bool moved = entry.kind == EntryKind::transfer && entry.outcome == Outcome::ok;
+    const Entry& entry = entries[position].entry;
+    const bool moved = entry.type() == EntryType::transfer && entry.verdict == Verdict::ok;
     if (moved && (entry.debit == account || entry.credit == account)) positions.push_back(position);
   }
   return positions;
@@ -143,30 +158,33 @@ void HistoryWorld::expect_proved(const ProvenEntry& proven, Position position, u
 void HistoryWorld::expect_statement(Seat seat, AccountId account, u64 journal_size) {
   const std::vector<Position> expected = statement_of(account, journal_size);
   for (std::size_t done = 0; done < expected.size();) {
-    const auto page =
-        ask<Entries>(seat, WalkAccount{1, 0, account, expected[done], 1000, journal_size}).entries;
+    const auto page = ask<Entries>(seat, WalkAccount{1, ledger.owner(account).value(), account,
+                                                     expected[done], 1000, journal_size})
+                          .entries;
     ASSERT_EQ(page.size(), std::min<std::size_t>(expected.size() - done, 256));
     for (const ProvenEntry& proven : page) expect_proved(proven, expected[done++], journal_size);
   }
 }
 
 void HistoryWorld::expect_verdict(Seat seat, Position position, u64 journal_size) {
-  const JournalEntry& entry = entries[position];
-  const TransferId id = entry.kind == EntryKind::void_ids ? entry.id + entry.amount - 1 : entry.id;
-  const auto found = ask<Entries>(seat, FindVerdict{1, entry.gateway, id, journal_size}).entries;
+  const Entry& entry = entries[position].entry;
+  FindVerdict question = entries[position].question(1, journal_size);
+  if (entry.type() == EntryType::void_ids) question.id += entry.amount - 1;
+  const auto found = ask<Entries>(seat, question).entries;
   ASSERT_EQ(found.size(), 1U) << "entry " << position << " of " << journal_size;
   expect_proved(found[0], position, journal_size);
 }
 
 void HistoryWorld::expect_journal(Seat seat) {
   Bytes expected;
-  for (const JournalEntry& entry : entries) append_encoded(expected, entry);
+  for (const Written& entry : entries)
+    expected.insert(expected.end(), entry.bytes.begin(), entry.bytes.end());
   Bytes read;
   while (read.size() < expected.size()) {
     const auto count = static_cast<u32>(scheduler.random().between(1, segment_entries));
-    const auto run = ask<JournalRun>(seat, ReadJournal{1, read.size() / JournalEntry::encoded_bytes, count});
+    const auto run = ask<JournalRun>(seat, ReadJournal{1, read.size() / entry_bytes, count});
     ASSERT_FALSE(run.entries.empty());
-    ASSERT_LE(run.entries.size(), count * JournalEntry::encoded_bytes);
+    ASSERT_LE(run.entries.size(), count * entry_bytes);
     read.insert(read.end(), run.entries.begin(), run.entries.end());
   }
   EXPECT_TRUE(read == expected);

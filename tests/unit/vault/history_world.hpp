@@ -1,7 +1,7 @@
 #pragma once
 
 // Archives and vaults on a fake network. There is no agreement here: each replica's ledger is simply given
-// the same orders.
+// the same commands.
 
 #include <gtest/gtest.h>
 
@@ -14,6 +14,23 @@
 namespace keelhold::history_test {
 
 class HistoryWorld;
+
+using Change = std::function<void(ClearingLedger&)>;
+
+struct Written {
+  Bytes bytes;
+  Entry entry = decode_entry(bytes).value();
+  GatewayId gateway = entry.first.book;
+  TransferId id = entry.first.id;
+
+  FindVerdict question(u64 number, u64 journal_size) const {
+    return {number, gateway, gateway, id, journal_size};
+  }
+  ShownEntry shown() const { return view_of(bytes, std::nullopt).value(); }
+};
+
+// The world writes no tails.
+inline constexpr std::size_t entry_bytes = EntryFrame::encoded_bytes;
 
 // What a replica and a vault have in common, with a way to make either hostile.
 class Process : public PeerLinks {
@@ -34,7 +51,7 @@ class ReplicaProcess final : public Process, public PeerLogic, public CallerLink
   // Starts as from a checkpoint of the world's ledger.
   ReplicaProcess(HistoryWorld& world, Seat seat, Files& files);
 
-  void execute(const GatewayOrder& order);
+  void execute(const Change& change);
 
   void on_peer_up(PeerId peer, const Lease& lease) override { archive.on_peer_up(peer, lease); }
   void on_peer_down(PeerId peer) override { archive.on_peer_down(peer); }
@@ -74,6 +91,9 @@ class HistoryWorld : public testing::Test {
   // Stops the vault, and empties its store.
   void destroy_vault(Seat seat);
 
+  // In the world's ledger, and in each replica's.
+  void execute(const Change& change);
+  Change call(GatewayId gateway, std::vector<CallOperation> operations);
   // Executes random transfers, with a void range now and then, until the journal has exactly this size.
   void grow_to(u64 journal_size);
   void grow_to_segments(SegmentNumber count) { grow_to(count * segment_entries); }
@@ -103,7 +123,7 @@ class HistoryWorld : public testing::Test {
   void damage(fakes::MemoryFiles& disk, SegmentNumber segment, u64 chunk) const;
   // Its store has every segment, no damage is known, and the vault claims all that is not safe.
   bool vault_fills(Seat seat, Duration limit = 10s);
-  // Of the last order, as the replicas of f + 1 seats would attest it now.
+  // Of the last command, as the replicas of f + 1 seats would attest it now.
   AttestedHeader attested();
   SegmentNumber sealed() const { return entries.size() / segment_entries; }
   std::vector<Position> statement_of(AccountId account, u64 journal_size) const;
@@ -117,7 +137,7 @@ class HistoryWorld : public testing::Test {
   Incarnation last_incarnation;
 
   Ledger ledger = Ledger::open(cluster, test.gateway_keys());
-  std::vector<JournalEntry> entries;
+  std::vector<Written> entries;
   MerkleTree tree;
   std::vector<SealedSegment> segments;
 
@@ -127,10 +147,9 @@ class HistoryWorld : public testing::Test {
   std::array<std::unique_ptr<VaultProcess>, seats> vaults;
 
  private:
-  GatewayOrder next_order(bool may_void);
+  Change next_change(u64 room);
 
   std::optional<AttestedHeader> attested_;
-  std::vector<TransferId> next_ids_ = std::vector<TransferId>(cluster.genesis().opening.gateways, 1);
 };
 
 // For Process::tamper: falsifies every run of chunks and every entry that goes out, and counts them.

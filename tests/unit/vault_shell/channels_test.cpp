@@ -46,8 +46,9 @@ TEST_F(Channels, AnOfferReachesTheDirectoryThroughTheChecker) {
   Descriptor served;
   std::optional<CallLanes> offers(std::in_place, one_lane(served), [](const Error& /*reason*/) {});
   std::thread thread([&] {
-    serve_offers(served, journal.shape,
-                 [&](const Offer& offer) { return checker.admit(offer, fakes::start_of_time); });
+    serve_offers(served, journal.shape, [&](const AnyOffer& offer) {
+      return checker.admit(std::get<Offer>(offer), fakes::start_of_time);
+    });
   });
   RemoteIntake intake(*offers, from_vault);
   const ObjectId id = object_with_rows(journal.node({0, 1}));

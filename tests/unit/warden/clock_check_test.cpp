@@ -110,7 +110,7 @@ TEST_F(ClockChecks, FalseListsCostFewSignatureChecksAndSilenceNobodyElse) {
 }
 
 TEST_F(ClockChecks, AFaultyWardenCanNameNewHostsOnlyEveryFewSeconds) {
-  std::set<u32> named;
+  std::set<IpAddress> named;
   for (u32 ip = 1; ip <= 1000; ++ip) {
     check.poll();
     ClockReading reading{

@@ -2,6 +2,7 @@
 
 #include "protocol/verifier.hpp"
 #include "unit/warden/seat_rig.hpp"
+#include "warden/schedule.hpp"
 
 namespace keelhold {
 namespace {
@@ -143,6 +144,25 @@ TEST_F(DoorKeeping, APredecessorIsToldItsSuccessorWhichHasAnotherSlot) {
     EXPECT_TRUE(Verifier(rig.cluster.cluster()).is_genuine(lease));
     EXPECT_TRUE(slots.insert(lease.terms.slot).second);
   }
+}
+
+TEST_F(DoorKeeping, ABusyDoorDrainsForLongerButNoClaimKeepsItBeyondAQuarterOfThePeriod) {
+  const std::pair<u32, Duration> drains[] = {{10, 1250ms}, {1500, 3s}, {~u32{0}, 5s}};
+  for (const auto& [callers, drain] : drains) {
+    for (const auto& host : rig.hosts) host->callers_per_door = callers;
+    const DoorStatus old = status()[0];
+    ASSERT_TRUE(rig.run_until([&] { return process_of(old).draining; }, 21s));
+    EXPECT_FALSE(rig.run_until([&] { return !runs(old); }, drain - 200ms));
+    EXPECT_TRUE(rig.run_until([&] { return !runs(old); }, 400ms));
+    rig.run_for(1s);
+    EXPECT_TRUE(rig.warden->status().alarms.empty());
+  }
+}
+
+TEST(DoorDrains, AreNotStretchedTowardsTheEndOfTheLease) {
+  const Schedule schedule({.period = 20s}, 4);
+  EXPECT_EQ(schedule.door_drain(20'000, schedule.slack() / 2 + 2s), 2s);
+  EXPECT_EQ(schedule.door_drain(20'000, schedule.slack() / 2), schedule.drain());
 }
 
 TEST_F(DoorKeeping, OneThatCrashesOrHangsIsReplacedOnAnEmptyBayAndEndsNoEpoch) {

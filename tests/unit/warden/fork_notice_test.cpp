@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fakes/known_bug.hpp"
 #include "unit/warden/seat_rig.hpp"
 
 namespace keelhold {
@@ -102,6 +103,94 @@ TEST_F(ForkNotices, SuccessorsThatFillThePoolWithThemStopNoRebuild) {
   rig.handovers_commit = true;
   EXPECT_TRUE(
       rig.run_until([&] { return rig.seated > last && rig.process_of(rig.seated) != nullptr; }, 2min));
+}
+
+// The warden has seen block 1,000,000 attested. Then the other seats come back from old snapshots.
+class RolledBackLedger : public ForkNotices {
+ protected:
+  RolledBackLedger() {
+    order_block_at(1'000'000);
+    rig.run_for(1s);
+    rig.tamper_report = [lost = rig.height()](Incarnation replica, ReplicaReport& report) {
+      if (replica == first) report.executed = lost;
+    };
+  }
+
+  void order_block_at(u64 height) {
+    rig.other_blocks = height;
+    rig.block_time = rig.scheduler.now();
+  }
+
+  RigHost& host = *rig.host_of(first);
+};
+
+TEST_F(RolledBackLedger, TheSeatThatFoundTheForkIsRebuiltOnTheShorterSide) {
+  order_block_at(5);
+  stop_with_notice(first);
+  EXPECT_TRUE(rig.run_until([&] { return kept_on(host) == first; }, 10s));
+}
+
+TEST_F(RolledBackLedger, RebuildsGoOnThoughNobodyElseOrdersABlock) {
+  rig.tamper_report = {};
+  rig.other_blocks = 5;
+  rig.block_time -= 1h;
+  rig.on_read = [&] { order_block_at(6); };
+  EXPECT_TRUE(rig.run_until([&] { return rig.warden->status().rebuilds == 2; }, 80s));
+}
+
+TEST_F(RolledBackLedger, ADiskThatIsReplacedWhileItsHostIsDownIsSetAside) {
+  host.power_off();
+  order_block_at(5);
+  ASSERT_TRUE(rig.run_until([&] { return rig.warden->status().rebuilds == 3; }, 80s));
+  rig.kill_warden();
+  rig.run_for(1s);
+  rig.start_warden();
+  EXPECT_TRUE(rig.has_alarm("fork_detected"));
+  host.power_on();
+  rig.run_for(5s);
+  EXPECT_EQ(kept_on(host), first);
+  EXPECT_TRUE(rig.has_alarm("fork_detected"));
+  host.aside.reset();
+  EXPECT_TRUE(rig.run_until([&] { return !rig.has_alarm("fork_detected"); }, 2s));
+}
+
+TEST_F(RolledBackLedger, ABayThatAnOperatorHasEmptiedIsNotSetAside) {
+  host.power_off();
+  order_block_at(5);
+  ASSERT_TRUE(rig.run_until([&] { return rig.warden->status().rebuilds == 2; }, 80s));
+  host.disks.clear();
+  host.power_on();
+  EXPECT_TRUE(rig.run_until([&] { return !rig.has_alarm("fork_detected"); }, 5s));
+}
+
+TEST_F(RolledBackLedger, NeitherAnOldHeaderNorANewEraIsAFork) {
+  const Time latest = rig.block_time;
+  rig.other_blocks = 5;
+  rig.run_for(1s);
+  rig.other_blocks = 1'000'001;
+  rig.era = 1;
+  rig.block_time = latest - 1h;
+  rig.run_for(1s);
+  rig.other_blocks = 1'000'000;
+  rig.era = 0;
+  rig.block_time = latest;
+  EXPECT_FALSE(rig.run_until([&] { return rig.has_alarm("fork_detected"); }, 2s));
+}
+
+TEST_F(RolledBackLedger, FSeatsCannotFeignAFork) {
+  rig.tamper = [](Seat /*seat*/, DoorStanding& standing) { standing.attested->endorsements.pop_back(); };
+  order_block_at(5);
+  EXPECT_FALSE(rig.run_until([&] { return rig.has_alarm("fork_detected"); }, 2s));
+}
+
+TEST_F(RolledBackLedger, TheDiskIsKeptThoughTheOtherSideIsTheLongerWhenItIsFirstSeen) {
+  host.power_off();
+  order_block_at(2'000'000);
+  ASSERT_TRUE(rig.run_until([&] { return rig.warden->status().rebuilds == 2; }, 80s));
+  host.power_on();
+  ASSERT_TRUE(rig.run_until([&] { return rig.host_of(first) == nullptr; }, 1min));
+  const KnownBug known("W460");
+  EXPECT_EQ(kept_on(host), first);
 }
 
 }  // namespace

@@ -493,6 +493,16 @@ TEST(OldImages, AHostThatHasMissedAnUpgradeRaisesAnAlarm) {
   EXPECT_TRUE(rig.run_until([&] { return !rig.has_alarm("images_behind"); }, 2s));
 }
 
+TEST(HostAlarms, AKernelThatRefusesBbrRaisesOneUntilThatIsFixed) {
+  SeatRig rig;
+  const auto is_raised = [&] { return rig.has_alarm("no_bbr"); };
+  EXPECT_FALSE(rig.run_until(is_raised, 5s));
+  rig.hosts[1]->lacks_bbr = true;
+  EXPECT_TRUE(rig.run_until(is_raised, 2s));
+  rig.hosts[1]->lacks_bbr = false;
+  EXPECT_TRUE(rig.run_until([&] { return !is_raised(); }, 2s));
+}
+
 TEST(HungDisks, AWardenWhoseOwnDiskTakesNothingSaysSoAndBlamesNoDoor) {
   SeatRig rig(
       [](WardenSettings& settings) {

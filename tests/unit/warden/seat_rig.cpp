@@ -89,6 +89,7 @@ void RigHost::save_record(const WardenRecord& record) {
 void RigHost::report_to_warden(const AgentReport& report) {
   AgentReport sent = report;
   sent.host.image_list_version = image_list_version;
+  sent.host.lacks_bbr = lacks_bbr;
   if (rig_.tamper_bay) std::ranges::for_each(sent.bays, rig_.tamper_bay);
   rig_.to_warden([this, sent] { rig_.warden->on_agent_report(id_, sent); });
 }
@@ -114,7 +115,8 @@ VaultReport RigHost::vault_report(const Process& process) const {
   VaultReport report{.serving = runtime_->now() >= process.granted + time_to_get_ready,
                      .sealed = rig_.sealed,
                      .confirmed_below = stored,
-                     .stored = stored};
+                     .stored = stored,
+                     .census = rig_.stores_fill ? Census::complete : Census::stalled};
   if (rig_.tamper_vault) rig_.tamper_vault(process.grant->lease.terms.incarnation, report);
   return report;
 }
@@ -129,7 +131,7 @@ void RigHost::tick() {
       agent_->on_process_message(bay, replica_report(process));
     } else if (process.grant->lease.terms.role == Role::door) {
       const bool serving = doors_serve && runtime_->now() >= process.granted + time_to_get_ready;
-      agent_->on_process_message(bay, DoorReport{.serving = serving});
+      agent_->on_process_message(bay, DoorReport{.serving = serving, .callers = callers_per_door});
     } else {
       agent_->on_process_message(bay, vault_report(process));
     }
@@ -209,7 +211,7 @@ void SeatRig::send_to_door(const Address& door, const ToDoor& message) {
   if (const auto* probe = std::get_if<Probe>(&message))
     return reply(standing_of(owner - seats.begin(), *probe));
   if (submit == nullptr) return;
-  if (std::holds_alternative<OperatorRequest>(submit->request)) return reply(answer_to(submit->request));
+  if (std::holds_alternative<NumberedRequest>(submit->request)) return reply(answer_to(submit->request));
   const HandoverOrder order = std::get<HandoverRequest>(submit->request).order;
   if (handovers.empty() || encode(handovers.back()) != encode(order)) {
     EXPECT_TRUE(is_authentic(cluster.cluster(), submit->request));
@@ -239,7 +241,9 @@ void SeatRig::commit(const HandoverOrder& order) {
 }
 
 BlockHeader SeatRig::header_with(SegmentNumber segments) const {
-  BlockHeader header{.height = {epoch.value + segments},
+  BlockHeader header{.height = {epoch.value + segments + other_blocks},
+                     .era = era,
+                     .time = block_time,
                      .journal_size = segments * cluster.cluster().segment_entries(),
                      .epoch = epoch,
                      .roster = {{1}, {1}, {1}, {1}}};
@@ -248,7 +252,8 @@ BlockHeader SeatRig::header_with(SegmentNumber segments) const {
 }
 
 Answer SeatRig::answer_to(const Request& read) {
-  const Result result{request_digest(read), {{}}};
+  if (on_read) on_read();
+  const Result result{request_digest(read), OperatorResult{}};
   AttestedHeader attested{header_with(sealed)};
   attested.header.result_count = 1;
   attested.header.results_root = digest_of(result);

@@ -66,7 +66,9 @@ class RigHost final : public Machine {
   void report_to_warden(const AgentReport& report) override;
 
   bool doors_serve = true;
+  u32 callers_per_door = 0;
   u64 image_list_version = 0;
+  bool lacks_bbr = false;
   bool wipes_fail = false;
   bool vaults_crash = false;
   bool looks_fail = false;
@@ -104,7 +106,7 @@ class SeatRig final : public WardenLinks {
     return scheduler.run_until(done, limit);
   }
 
-  Height height() const { return {epoch.value + sealed}; }
+  Height height() const { return {epoch.value + sealed + other_blocks}; }
   void commit(const HandoverOrder& order);
   RigHost* host_of(Incarnation replica);
   RigHost::Process* process_of(Incarnation replica);
@@ -140,6 +142,10 @@ class SeatRig final : public WardenLinks {
   std::array<std::vector<HostAddresses>, 4> other_added_hosts;
   Seat seats_that_sync = 3;
   SegmentNumber sealed = 0;  // as doors show it, and as vaults can fetch it
+  u64 other_blocks = 0;      // than those that seal a segment or end an epoch
+  Time block_time;
+  u64 era = 0;
+  std::function<void()> on_read;
   std::function<void(Seat, DoorStanding&)> tamper;
   std::function<void(Incarnation, ReplicaReport&)> tamper_report;
   std::function<void(Incarnation, VaultReport&)> tamper_vault;

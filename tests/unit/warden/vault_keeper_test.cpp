@@ -76,6 +76,43 @@ TEST_F(VaultKeeping, ItStaysWithItsStoreThroughACrashAndARebootButLeavesADeadHos
   EXPECT_FALSE(seat->has_alarm("vault_down"));
 }
 
+TEST_F(VaultKeeping, TheWindowIsUnboundedWhileItRefillsAnotherHostsStore) {
+  begin();
+  const auto is_bounded = [&] { return seat->warden->window_of_vulnerability().length.has_value(); };
+  const auto lack = [](Incarnation /*own*/, VaultReport& report) { report.missing = 3; };
+  host().power_off();
+  seat->tamper_vault = lack;
+  seat->run_for(6min);
+  EXPECT_FALSE(seat->run_until(is_bounded, 1min));
+  seat->kill_warden();
+  seat->start_warden();
+  EXPECT_FALSE(seat->run_until(is_bounded, 1min));
+  seat->tamper_vault = nullptr;
+  ASSERT_TRUE(seat->run_until(is_bounded, 1s));
+  EXPECT_FALSE(seat->run_until(std::not_fn(is_bounded), 1min));
+  // That vault lied, as its successor shows.
+  seat->tamper_vault = lack;
+  EXPECT_TRUE(seat->run_until(std::not_fn(is_bounded), 1s));
+}
+
+TEST_F(VaultKeeping, ALongCensusIsHandedOnAndBeginsAnewAfterACrash) {
+  begin();
+  const auto begins_at = [&] {
+    return host().processes.at(vault().place.bay).grant.value().vault.counted_below;
+  };
+  seat->tamper_vault = [](Incarnation /*own*/, VaultReport& report) {
+    report.census = Census::under_way;
+    report.counted_below = 3;
+  };
+  ASSERT_TRUE(is_replaced_within(25s));
+  EXPECT_EQ(begins_at(), 3U);
+  EXPECT_TRUE(seat->warden->status().history_complete);
+  host().kill(vault().place.bay);
+  ASSERT_TRUE(is_replaced_within(2s));
+  EXPECT_EQ(begins_at(), 0U);
+  EXPECT_FALSE(seat->warden->status().history_complete);
+}
+
 TEST_F(VaultKeeping, NoNumberOfCrashesMakesItLeaveItsStore) {
   begin();
   RigHost& home = host();

@@ -96,6 +96,16 @@ TEST_F(OneWitness, AnswersForNothingThatItCouldNotSyncAndServesOnAfterwards) {
   EXPECT_TRUE(stores(call(2), {3, {}, {9}}));
 }
 
+// R291
+TEST_F(OneWitness, MakesItsFilesAgainIfTheyAreRemovedWhileItRuns) {
+  const CallerId first = call(1);
+  ASSERT_TRUE(stores(first, {1, {}, {7}}) && stores(first, {2, {}, {8}}));
+  files.wipe();
+  ASSERT_TRUE(stores(call(4), {1, {}, {9}}));
+  restart();
+  EXPECT_EQ(shown_to(call(4)), Pieces{{9}});
+}
+
 TEST_F(OneWitness, AdmitsOnlyItsSeatsReplicasUnderLiveLeases) {
   Lease unsigned_lease = lease_of(2);
   unsigned_lease.signature[0] ^= 1;
@@ -170,7 +180,7 @@ TEST_F(OneWitness, KeepsTwoMakingsOfOneIncarnationApart) {
 TEST_F(OneWitness, FindsTheCopyOfABayThatHasMoved) {
   ASSERT_TRUE(stores(call(2), {1, {}, {7}}));
   Lease moved = lease_of(2);
-  moved.terms.addresses.peers.ip += 100;
+  moved.terms.addresses.peers.ip = moved.terms.addresses.peers.ip.v4() + 100;
   EXPECT_EQ(shown_to(call(signed_again(moved))), Pieces{{7}});
 }
 

@@ -1,5 +1,6 @@
 // Stands in for a replica that has been broken into. It tries one thing, and exits with 0 if that worked.
 
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -136,8 +137,15 @@ bool get_ready() {
 int open_port(std::string_view how, const char* port) {
   const sockaddr_in address{AF_INET, htons(std::atoi(port)), {htonl(INADDR_LOOPBACK)}};
   const auto* name = reinterpret_cast<const sockaddr*>(&address);
+  if (how == "connect-v6" || how == "connect-mapped") {
+    sockaddr_in6 longer{AF_INET6, address.sin_port};
+    ::inet_pton(AF_INET6, how == "connect-v6" ? "::1" : "::ffff:127.0.0.1", &longer.sin6_addr);
+    return ::connect(::socket(AF_INET6, SOCK_STREAM, 0), reinterpret_cast<sockaddr*>(&longer), sizeof longer);
+  }
   const int own = ::socket(AF_INET, SOCK_STREAM, 0);
-  if (how == "connect") return ::connect(own, name, sizeof address) == 0 ? own : -1;
+  const bool connects = how.starts_with("connect");
+  if (how.ends_with("-twice") && (connects ? ::connect : ::bind)(own, name, sizeof address) != 0) return -1;
+  if (connects) return ::connect(own, name, sizeof address) == 0 ? own : -1;
   if (address.sin_port != 0 && ::bind(own, name, sizeof address) != 0) return -1;
   return ::listen(own, 1) == 0 ? own : -1;
 }
@@ -228,7 +236,7 @@ bool attempt(std::string_view deed, const char* target, const char* self) {
   if (deed == "load") return load_code(target, self);
   if (deed == "load-sealed") return load_code_when_sealed(target, self);
   if (deed == "hoard") return greet("!") && hoard(target);
-  if (deed == "connect" || deed == "listen")
+  if (deed.starts_with("connect") || deed.starts_with("listen"))
     return get_ready() && std::async(std::launch::async, open_port, deed, target).get() >= 0;
   if (deed == "leave-connection") return get_ready() && leave_connection(target);
   if (deed == "end-connection") return get_ready() && leave_connection(target, true);
@@ -268,6 +276,6 @@ bool attempt(std::string_view deed, const char* target, const char* self) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc == 5) pose_as_replica(argv[4]);
+  if (argc >= 5) pose_as_replica(argv[4]);
   return argc == 3 && attempt(argv[1], argv[2], argv[0]) ? 0 : 3;
 }

@@ -1,0 +1,83 @@
+"""The entries of a member's feed."""
+
+from dataclasses import dataclass
+from datetime import datetime
+
+from .outcomes import Decline
+from .readings import AccountState, Movement, WindowTotals
+
+
+@dataclass(frozen=True, kw_only=True)
+class Event:
+    """It has `gateway` (the book) and `id` if your own member made the call."""
+    sequence: int
+    position: int
+    time: datetime
+    type: str
+    status: str
+    gateway: int | None = None
+    id: int | None = None
+
+    def balance_changes(self, member: int) -> dict[int, int]:
+        """By how much this changed the balance of each of the member's accounts."""
+        return {}
+
+
+@dataclass(frozen=True, kw_only=True)
+class PaymentEvent(Event, Movement):
+    """A `transfer`, `hold`, `capture`, `void`, `expiry` or `return`. Money moved only if it is `settled`."""
+    debit_member: int
+    expires_at: datetime | None = None
+
+    def balance_changes(self, member: int) -> dict[int, int]:
+        sides = (self.debit_member, self.debit, -self.amount), (self.credit_member, self.credit, self.amount)
+        return {account: change for owner, account, change in sides if owner == member and self.status == "settled"}
+
+
+@dataclass(frozen=True, kw_only=True)
+class FundingEvent(Event):
+    """A `funding` or `defunding` by the operators."""
+    account: int
+    amount: int
+    reference: str = ""
+
+    def balance_changes(self, member: int) -> dict[int, int]:
+        return {self.account: self.amount if self.type == "funding" else -self.amount}
+
+
+@dataclass(frozen=True, kw_only=True)
+class AccountEvent(Event):
+    """An `opening` of `count` accounts from `account` on, or an `account_state`."""
+    account: int
+    count: int = 1
+    state: AccountState = "active"
+    reference: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class LimitsEvent(Event):
+    """`changes` has only the limits that were set. A `net_debit_cap` of None lifts the cap."""
+    changes: dict[str, int | None]
+
+
+@dataclass(frozen=True, kw_only=True)
+class WindowEvent(Event, WindowTotals):
+    """A window was closed."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class DeclinedEvent(Event, Decline):
+    """One of your own calls, of any type."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class OtherEvent(Event):
+    """Any other type, also one that only a later release knows."""
+    count: int | None = None
+    public_key: str | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class EventPage:
+    events: list[Event]
+    next_after: str

@@ -1,0 +1,199 @@
+"""A client of `keelhold gateway`, as ../../openapi.yaml describes it."""
+
+import re
+import ssl
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, TypeVar
+from urllib.parse import quote, urlencode
+
+from .events import Event, EventPage
+from .forms import Json, digits, event_from, outcome_from, page_from, payment_json, structure
+from .outcomes import AlreadyDecided, Declined, Discarded, Hold, Opened, Outcome, Payment, Pending, Settled, StateChanged, Unknown, Voided
+from .readings import AccountState, Balance, Health, Member, StatementLine, StatementPage, Window
+from .transport import Attempts, Transport, UnavailableError
+
+T = TypeVar("T")
+NoSuccess = Declined | Discarded | Unknown
+
+LINES_PER_PAGE = 200
+EVENTS_PER_PAGE = 1000
+FOLLOW_WAIT = 20
+
+
+class Gateway:
+    """One member's gateways. Threads may share it.
+
+    Each call with a `key` executes at most once for that key. Make it with new_key(), and store it with the order before calling.
+    After Unknown or a crash, call again with it. Such a call raises only if it is sure to have done nothing, which says nothing about an
+    earlier call with the key. After any other refusal the outcome is Unknown, with the reason in `detail`: a proxy may have sent the
+    request twice, and shown only the second answer.
+
+    A read raises ProblemError if it is refused, and UnavailableError once patience ends.
+    """
+
+    def __init__(self, url: str | Sequence[str] = "http://127.0.0.1:8470", *, token: str | None = None, book: int | None = None,
+                 patience: float = 60, attempt_timeout: float | None = None, tls: ssl.SSLContext | None = None) -> None:
+        """With several URLs, a request that fails at one, or is silent for `attempt_timeout` (15 s), goes on at the next.
+
+        A call keeps retrying for `patience` seconds, which may be math.inf. `book` is a gateway's number, and names the space of keys
+        and ids. The default is the member's first. A key must keep its book.
+        """
+        if token is not None and not re.fullmatch("[!-~]+", token):
+            raise ValueError("The token is empty, or has a space or a line's end: give only its word, or leave it out.")
+        headers = {} if token is None else {"Authorization": f"Bearer {token}"}
+        if book is not None:
+            headers["Keelhold-Gateway"] = digits(book)
+        self._transport = Transport([url] if isinstance(url, str) else url, headers, patience, attempt_timeout, tls)
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def __enter__(self) -> "Gateway":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def transfer(self, key: str, payment: Payment) -> Settled | NoSuccess:
+        if isinstance(payment, Hold):
+            raise TypeError("Place a Hold with hold().")
+        return self._call("/v1/transfers", key, payment_json(payment), Settled)
+
+    def hold(self, key: str, hold: Hold) -> Pending | NoSuccess:
+        """Reserves the money until it is captured or voided, or expires."""
+        if not isinstance(hold, Hold):
+            raise TypeError("Give a Hold: a Payment would settle at once.")
+        return self._call("/v1/transfers", key, payment_json(hold), Pending)
+
+    def batch(self, key: str, payments: Iterable[Payment | Hold], *, atomic: bool = False) -> Sequence[Settled | Pending | NoSuccess]:
+        """Up to 1,000. They execute in order, and each has its own outcome, unless they are `atomic`."""
+        def parse(json: Json) -> Settled | Pending | NoSuccess:
+            if json["status"] == "pending":
+                return structure(json, Pending)
+            return _expect(json, Settled)
+
+        transfers = [payment_json(payment) for payment in payments]
+        body = {"transfers": transfers, "atomic": atomic}
+        attempts = self._post("/v1/batches", key, body, lambda json: [parse(one) for one in json["transfers"]])
+        return attempts.answer or [Unknown(detail=attempts.trouble)] * len(transfers)
+
+    def capture(self, key: str, hold: int, amount: int | None = None) -> Settled | NoSuccess:
+        """Pays all or part of the hold at that position, and frees the rest. Either party may, once."""
+        return self._call(f"/v1/entries/{digits(hold)}/capture", key, {} if amount is None else {"amount": digits(amount)}, Settled)
+
+    def void_hold(self, key: str, hold: int) -> Voided | NoSuccess:
+        """Frees the hold at that position. Only the payee may."""
+        return self._call(f"/v1/entries/{digits(hold)}/void", key, {}, Voided)
+
+    def return_payment(self, key: str, original: int, amount: int, code: str, *, reference: str | None = None,
+                       remittance: str | None = None) -> Settled | NoSuccess:
+        """Pays back all or part of the transfer or capture that you received at that position. `code` is such as "AC04"."""
+        body = {"amount": digits(amount), "code": code, "reference": reference, "remittance": remittance}
+        return self._call(f"/v1/entries/{digits(original)}/returns", key, body, Settled)
+
+    def open_accounts(self, key: str, count: int = 1, *, reference: str | None = None) -> Opened | NoSuccess:
+        return self._call("/v1/accounts", key, {"count": digits(count), "reference": reference}, Opened)
+
+    def set_account_state(self, key: str, account: int, state: AccountState) -> StateChanged | NoSuccess:
+        return self._call(f"/v1/accounts/{digits(account)}/state", key, {"state": state}, StateChanged)
+
+    def cancel(self, key: str) -> Discarded | AlreadyDecided | Unknown:
+        """Gives up a call whose outcome is unknown."""
+        def parse(json: Json) -> Discarded | Unknown:
+            return structure(json, Unknown) if json["status"] == "unknown" else structure(json, Discarded)
+
+        attempts = self._post("/v1/cancellations", key, {}, parse)
+        if attempts.refusal and attempts.refusal.kind == "already-decided":
+            return AlreadyDecided()
+        return attempts.answer or Unknown(detail=attempts.trouble)
+
+    def look_up(self, id: int | str) -> Outcome:
+        """Give the id as it was told."""
+        return self._read(f"/v1/transfers/{quote(str(id), safe='')}", outcome_from)
+
+    def receipt(self, id: int | str) -> str:
+        """A fresh proof of the verdict, for verify_receipt(). It shows your book and id."""
+        return self._read(f"/v1/transfers/{quote(str(id), safe='')}/receipt", _receipt_from)
+
+    def entry(self, position: int) -> Event:
+        """The event at that position, if it names your member."""
+        return self._read(f"/v1/entries/{digits(position)}", event_from)
+
+    def entry_receipt(self, position: int) -> str:
+        """A fresh proof of that event, for either party. It shows nobody's ids, so it is safe to hand on."""
+        return self._read(f"/v1/entries/{digits(position)}/receipt", _receipt_from)
+
+    def events(self, after: str | int = "0", *, limit: int = 100, wait: int = 0) -> EventPage:
+        """One page of your member's feed, oldest first. It waits up to `wait` seconds for an event."""
+        return self._read("/v1/events?" + urlencode({"after": after, "limit": limit, "wait": wait}), page_from, wait)
+
+    def follow(self, after: str | int = "0") -> Iterator[EventPage]:
+        """Every page of the feed after that cursor, without end.
+
+        Store a page's `next_after` in the transaction that posts its events, and start from it again after a crash or an error.
+        """
+        while True:
+            page = self.events(after, limit=EVENTS_PER_PAGE, wait=FOLLOW_WAIT)
+            if page.events:
+                yield page
+            after = page.next_after
+
+    def balance(self, account: int) -> Balance:
+        return self._read_as(f"/v1/accounts/{digits(account)}/balance", Balance)
+
+    def statement(self, account: int) -> Iterator[StatementLine]:
+        """The account's settled payments, newest first, fetched as they are needed."""
+        query = {"limit": str(LINES_PER_PAGE)}
+        while True:
+            page = self._read_as(f"/v1/accounts/{digits(account)}/statement?{urlencode(query)}", StatementPage)
+            yield from page.transfers
+            if page.next_cursor is None:
+                return
+            query["cursor"] = page.next_cursor
+
+    def member(self) -> Member:
+        return self._read_as("/v1/member", Member)
+
+    def window(self, number: int) -> Window:
+        return self._read_as(f"/v1/windows/{digits(number)}", Window)
+
+    def health(self) -> Health:
+        """Returns once one of the gateways can pay."""
+        return self._read_as("/v1/health", Health)
+
+    def _read_as(self, path: str, kind: type[T]) -> T:
+        return self._read(path, lambda json: structure(json, kind))
+
+    def _read(self, path: str, parse: Callable[[Any], T], wait: int = 0) -> T:
+        attempts = self._transport.insist(path, parse, wait=wait)
+        if attempts.answer is None:
+            raise attempts.refusal or UnavailableError(f"No answer from {' or '.join(self._transport.urls)}: {attempts.trouble}")
+        return attempts.answer
+
+    def _call(self, path: str, key: str, body: Json, success: type[T]) -> T | NoSuccess:
+        attempts = self._post(path, key, body, lambda json: _expect(json, success))
+        return attempts.answer or Unknown(detail=attempts.trouble)
+
+    def _post(self, path: str, key: str, body: Json, parse: Callable[[Any], T]) -> Attempts[T]:
+        if not isinstance(key, str) or not re.fullmatch("[!-~]{1,255}", key):
+            raise TypeError("The idempotency key must be a string of 1 to 255 ASCII characters without spaces.")
+        attempts = self._transport.insist(path, parse, key=key, body=body)
+        # A refusal speaks for its own attempt alone, and a proxy may have made others. Only one that is about the contents covers those
+        # too, since every attempt shares them: a 422, or the 404 for a return's original.
+        refusal = attempts.refusal
+        if refusal and attempts.count == 1 and (refusal.status == 422 or (refusal.status == 404 and path.endswith("/returns"))):
+            raise refusal
+        return attempts
+
+
+def _expect(json: Json, success: type[T]) -> T | NoSuccess:
+    outcome = outcome_from(json)
+    if isinstance(outcome, (Declined, Discarded, Unknown)) or isinstance(outcome, success):
+        return outcome
+    raise ValueError(f"{outcome.status} is no outcome of this call")
+
+
+def _receipt_from(text: object) -> str:
+    if isinstance(text, str) and text.startswith("keelhold-receipt"):
+        return text
+    raise ValueError("that is no receipt")

@@ -1,0 +1,100 @@
+"""What reads give. Fields have the names of openapi.yaml, and amounts are in minor units."""
+
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Literal
+
+AccountState = Literal["active", "debits_blocked", "frozen", "closed"]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Details:
+    """What may go with a payment. A capture, void or expiry has `hold`, and a return has `original` and `code`."""
+    reference: str = ""
+    credit_member: int | None = None
+    end_to_end_id: str | None = None
+    remittance: str | None = None
+    timeout: int | None = None
+    hold: int | None = None
+    original: int | None = None
+    code: str | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class Movement(Details):
+    debit: int
+    credit: int
+    amount: int
+
+
+@dataclass(frozen=True, kw_only=True)
+class StatementLine(Movement):
+    """It has `gateway` (the book) and `id` if your own member made the call."""
+    position: int
+    time: datetime
+    type: str = "transfer"
+    gateway: int | None = None
+    id: int | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class StatementPage:
+    transfers: list[StatementLine]
+    next_cursor: str | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class Balance:
+    """As it was after exactly the journal's entries below `position`. `balance` includes what is reserved."""
+    account: int
+    balance: int
+    reserved: int
+    available: int
+    state: AccountState
+    position: int
+
+
+@dataclass(frozen=True, kw_only=True)
+class Member:
+    """`sequence` is its last event's, and `window` is the open one."""
+    member: int
+    status: Literal["active", "suspended"]
+    sequence: int
+    window: int
+    debt: int
+    net_debit_cap: int | None
+    max_accounts: int
+    max_holds: int
+    max_returns: int
+
+
+@dataclass(frozen=True, kw_only=True)
+class Total:
+    """Of payments to or from other members."""
+    count: int
+    sum: int
+
+
+@dataclass(frozen=True, kw_only=True)
+class WindowTotals:
+    """`net` is received less paid."""
+    window: int
+    paid: Total
+    received: Total
+    net: int
+    funded: int
+    defunded: int
+
+
+@dataclass(frozen=True, kw_only=True)
+class Window(WindowTotals):
+    state: Literal["open", "closed", "settled"]
+    position: int | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class Health:
+    cluster: str
+    gateway: int
+    position: int
+    unsettled: int

@@ -1,0 +1,213 @@
+#include "audit/rules.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold::replay {
+namespace {
+
+class Command {
+ public:
+  Command(State& state, const Entry& given, Entry& right) : state_(state), given_(given), right_(right) {}
+
+  Expected<> operator()(tail::Opening& opening) {
+    copy_amount();
+    const u64 room = std::min<u64>(limits::accounts_per_order, limits::accounts - state_.accounts.size());
+    if (!number(state_.has_member(opening.member) && right_.amount > 0 && right_.amount <= room)) return {};
+    right_.first_member = opening.member;
+    right_.credit = state_.accounts.size();
+    state_.accounts.insert(state_.accounts.end(), right_.amount, {.member = opening.member});
+    return {};
+  }
+
+  Expected<> operator()(tail::Funding& /*funding*/) {
+    copy_amount();
+    const AccountId account = right_.credit = given_.credit;
+    if (!number(account < state_.accounts.size() && state_.accounts[account].state != AccountState::closed &&
+                right_.amount > 0 && right_.amount <= limits::money - state_.money))
+      return {};
+    right_.first_member = state_.accounts[account].member;
+    right_.first_is_payee = true;
+    state_.accounts[account].balance += right_.amount;
+    state_.money += right_.amount;
+    state_.totals.funded += right_.amount;
+    state_.owner(account).window.funded += right_.amount;
+    return {};
+  }
+
+  Expected<> operator()(tail::Defunding& /*defunding*/) {
+    copy_amount();
+    const AccountId account = right_.debit = given_.debit;
+    if (!number(account < state_.accounts.size() && right_.amount > 0 &&
+                right_.amount <= state_.accounts[account].available()))
+      return {};
+    right_.first_member = state_.accounts[account].member;
+    state_.accounts[account].balance -= right_.amount;
+    state_.money -= right_.amount;
+    state_.totals.defunded += right_.amount;
+    state_.owner(account).window.defunded += right_.amount;
+    return {};
+  }
+
+  Expected<> operator()(tail::Admission& admission) {
+    std::vector<Gateway>& gateways = state_.gateways;
+    const bool is_new = admission.gateway == gateways.size() && gateways.size() < limits::gateways;
+    const bool is_own =
+        admission.gateway < gateways.size() && gateways[admission.gateway].member == admission.member;
+    const auto stop = is_own ? gateways[admission.gateway].last_stop : std::nullopt;
+    right_.amount = given_.amount;
+    const bool names_last_stop = right_.amount == (stop ? *stop + 1 : 0);
+    if (!number(state_.has_member(admission.member) && (is_new || is_own) && names_last_stop)) return {};
+    right_.first_member = admission.member;
+    if (is_new) gateways.push_back({.member = admission.member});
+    Gateway& gateway = gateways[admission.gateway];
+    gateway.admitted = true;
+    gateway.is_stopped = false;
+    gateway.is_book_closed = false;
+    gateway.key = admission.key;
+    return {};
+  }
+
+  Expected<> operator()(tail::Revocation& revocation) {
+    const bool is_known = revocation.gateway < state_.gateways.size();
+    if (given_.first.id == 0) {
+      KEELHOLD_TRY(stop(is_known && !state_.gateways[revocation.gateway].is_stopped));
+      state_.gateways[revocation.gateway].last_stop = state_.position;
+      state_.gateways[revocation.gateway].is_stopped = true;
+    } else if (!number(is_known)) {
+      return {};
+    }
+    right_.first_member = state_.gateways[revocation.gateway].member;
+    state_.gateways[revocation.gateway].admitted = false;
+    return {};
+  }
+
+  Expected<> operator()(tail::MemberAdded& added) {
+    if (!number(!state_.has_member(added.member) && state_.members.size() < limits::members)) return {};
+    right_.first_member = added.member;
+    state_.add_member(added.member);
+    return {};
+  }
+
+  Expected<> operator()(tail::Limits& set) {
+    if (!number(state_.has_member(set.member))) return {};
+    right_.first_member = set.member;
+    MemberLimits& limits = state_.member(set.member).limits;
+    limits = {set.changes.net_debit_cap.value_or(limits.net_debit_cap),
+              set.changes.max_accounts.value_or(limits.max_accounts),
+              set.changes.max_holds.value_or(limits.max_holds),
+              set.changes.max_returns.value_or(limits.max_returns)};
+    return {};
+  }
+
+  Expected<> operator()(tail::Suspension& suspension) {
+    KEELHOLD_TRY(stop(state_.has_member(suspension.member) && !state_.member(suspension.member).suspension));
+    right_.first_member = suspension.member;
+    state_.member(suspension.member).suspension = state_.position;
+    return {};
+  }
+
+  Expected<> operator()(tail::Resumption& resumption) {
+    if (!number(state_.has_member(resumption.member) &&
+                state_.member(resumption.member).suspension.value_or(no_position) == resumption.suspension))
+      return {};
+    right_.first_member = resumption.member;
+    state_.member(resumption.member).suspension.reset();
+    return {};
+  }
+
+  Expected<> operator()(tail::Window& window) {
+    if (state_.window_entries == state_.members.size()) return failure("every member has its totals already");
+    Member& member = state_.members[state_.window_entries++];
+    right_.first_member = member.id;
+    window = {state_.open_window, std::exchange(member.window, {})};
+    member.unsettled.push_back(window);
+    return {};
+  }
+
+  Expected<> operator()(tail::WindowClosed& closed) {
+    if (std::exchange(state_.window_entries, 0) != state_.members.size())
+      return failure("a member's totals are missing before it");
+    closed.window = state_.open_window++;
+    if (closed.window - state_.settled_windows > limits::unsettled_windows)
+      return failure("too many windows are unsettled");
+    return {};
+  }
+
+  Expected<> operator()(tail::WindowSettled& settled) {
+    right_.reference = given_.reference;
+    if (!number(settled.window == state_.settled_windows + 1 && settled.window < state_.open_window))
+      return {};
+    ++state_.settled_windows;
+    for (Member& member : state_.members) {
+      if (member.unsettled.empty() || member.unsettled.front().window != settled.window) continue;
+      member.debt += member.unsettled.front().totals.net();
+      member.unsettled.erase(member.unsettled.begin());
+    }
+    return {};
+  }
+
+  Expected<> operator()(tail::SetTime& set) {
+    if (!number(is_date(set.not_before))) return {};
+    if (right_.time < set.not_before) return failure("its time is earlier than the operators allowed");
+    right_.amount = given_.amount;
+    if (const Time left{Duration(right_.amount)}; !is_date(left) || (state_.seed && left < state_.time))
+      return failure("the time that it left is impossible");
+    ++state_.era;
+    if (state_.seed && right_.time < state_.time) {
+      state_.set_back_at = state_.position;
+      state_.set_back_from = std::max(state_.set_back_from, state_.time);
+    }
+    return {};
+  }
+
+  Expected<> operator()(tail::Version& raised) {
+    if (!number(raised.version == state_.version + 1)) return {};
+    return failure("it raises the ledger to version {}, which takes a later release to audit",
+                   raised.version);
+  }
+
+  Expected<> operator()(tail::VoidIds& /*voided*/) {
+    if (given_.first.book >= state_.gateways.size()) return failure("there is no book {}", given_.first.book);
+    Gateway& book = state_.gateways[given_.first.book];
+    const auto microseconds = static_cast<u64>(right_.time.time_since_epoch().count());
+    right_.first_member = book.member;
+    right_.first = {.book = given_.first.book, .id = book.lowest_undecided};
+    right_.amount =
+        book.lowest_undecided < microseconds ? microseconds - book.lowest_undecided : microseconds;
+    book.lowest_undecided += right_.amount;
+    ++state_.totals.void_runs;
+    return {};
+  }
+
+  Expected<> operator()(auto& /*other*/) { return failure("only a call writes that type of entry"); }
+
+ private:
+  void copy_amount() {
+    right_.amount = given_.amount;
+    right_.reference = given_.reference;
+  }
+
+  // Spends the next serial, whether or not the command is valid. True if it is.
+  bool number(bool is_valid) {
+    right_.first.id = ++state_.totals.operator_orders;
+    right_.verdict = is_valid ? Verdict::ok : Verdict::invalid;
+    return is_valid;
+  }
+
+  Expected<> stop(bool is_running) {
+    if (!is_running) return failure("it stops what is unknown, or stopped already");
+    ++state_.totals.stop_orders;
+    return {};
+  }
+
+  State& state_;
+  const Entry& given_;
+  Entry& right_;
+};
+
+}  // namespace
+
+Expected<> follow_command(State& state, const Entry& given, Entry& right) {
+  return std::visit(Command(state, given, right), right.tail);
+}
+
+}  // namespace keelhold::replay

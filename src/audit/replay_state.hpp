@@ -1,0 +1,181 @@
+#pragma once
+
+// What the audit knows of the ledger after some entries.
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <set>
+
+#include "audit/key_uses.hpp"
+#include "protocol/entry.hpp"
+
+namespace keelhold {
+
+struct ReplayTotals {
+  u64 settled = 0;   // transfers, captures and returns
+  u64 declined = 0;  // operations of any kind
+  u64 void_runs = 0;
+  u64 operator_orders = 0;  // numbered ones
+  u64 stop_orders = 0;
+  Sum funded;
+  Sum defunded;
+};
+
+namespace replay {
+
+struct Account {
+  Amount balance = 0;
+  Amount reserved = 0;
+  Position newest_entry = no_position;
+  MemberId member = 0;
+  AccountState state = AccountState::active;
+
+  Amount available() const { return balance - reserved; }
+};
+
+// And its book.
+struct Gateway {
+  MemberId member = 0;
+  bool admitted = true;
+  bool is_book_closed = false;
+  std::optional<PublicKey> key;  // once operators have changed the key
+  TransferId lowest_undecided = 1;
+  std::vector<TransferId> decided_above;  // sorted; only format 1 can skip an id
+  std::optional<Position> last_stop;
+  bool is_stopped = false;  // it has not been admitted since
+};
+
+struct Member {
+  MemberId id = 0;
+  SequenceNumber sequence = 0;
+  std::optional<Position> suspension;
+  MemberLimits limits;
+  u64 accounts_opened = 0;
+  u64 holds = 0;
+  u64 returns = 0;
+  Sum debt;
+  WindowTotals window;
+  std::vector<tail::Window> unsettled;  // oldest first
+};
+
+struct Hold {
+  Position position = 0;
+  u64 era = 0;
+  Time expires_at;
+  AccountId debit = 0;
+  AccountId credit = 0;
+  Amount amount = 0;
+
+  Position key() const { return position; }
+  std::tuple<u64, Time> rank() const { return {era, expires_at}; }
+};
+
+struct Returned {
+  MemberId member = 0;
+  Position original = 0;
+  Time deadline;
+  Amount sum = 0;
+
+  std::pair<MemberId, Position> key() const { return {member, original}; }
+  std::tuple<MemberId, Time> rank() const { return {member, deadline}; }
+};
+
+// Rows by their key, and in the order of their rank and then their key.
+template <class Row>
+class Rows {
+ public:
+  using Key = decltype(Row{}.key());
+  using Rank = decltype(Row{}.rank());
+
+  std::optional<Row> find(const Key& key) const {
+    const auto found = rows_.find(key);
+    return found == rows_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  std::optional<Row> first_from(const Rank& rank) const {
+    const auto found = order_.lower_bound({rank, Key{}});
+    return found == order_.end() ? std::nullopt : find(found->second);
+  }
+
+  void insert(const Row& row) {
+    rows_.emplace(row.key(), row);
+    order_.emplace(row.rank(), row.key());
+  }
+
+  void erase(const Row& row) {
+    order_.erase({row.rank(), row.key()});
+    rows_.erase(row.key());
+  }
+
+  std::vector<Row> all() const {
+    std::vector<Row> rows;
+    rows.reserve(rows_.size());
+    for (const auto& [key, row] : rows_) rows.push_back(row);
+    return rows;
+  }
+
+ private:
+  std::map<Key, Row> rows_;
+  std::set<std::pair<Rank, Key>> order_;
+};
+
+// An operation of an atomic call that would have been `ok`, had no other been declined.
+struct Trial {
+  bool is_hold = false;
+  AccountId debit = 0;
+  AccountId credit = 0;
+  Amount amount = 0;
+};
+
+// A call of which some entries are still to come.
+struct OpenCall {
+  FirstSide last;
+  bool has_failed = false;  // it is atomic, and its first entry is a decline
+  bool has_reason = false;  // the decline that failed it has been met
+  std::vector<Trial> trials;
+};
+
+// The part that the codec can store as it is.
+struct PlainState {
+  Position position = 0;
+  Time time = Time::min();
+  LedgerVersion version = 1;
+  u32 opening_institutions = 0;
+  Amount money = 0;
+  ReplayTotals totals;
+  std::vector<Account> accounts;
+  std::vector<Gateway> gateways;
+
+  // The rest begins with format 2.
+  std::vector<Member> members;  // in the order in which they joined
+  KeyUses keys;
+  std::optional<OpenCall> call;
+  std::optional<BlockSeed> seed;
+  std::optional<u64> expiries;  // so far, while the block has no other entry
+  u64 era = 0;
+  Position set_back_at = 0;
+  Time set_back_from;
+  WindowNumber open_window = 1;
+  WindowNumber settled_windows = 0;
+  u64 window_entries = 0;  // so far, while the open window is being closed
+};
+
+struct State : PlainState {
+  Rows<Hold> holds;
+  Rows<Returned> returns;
+  boost::unordered_flat_map<MemberId, std::size_t> member_places;
+
+  bool has_member(MemberId id) const { return member_places.contains(id); }
+  Member& member(MemberId id) { return members[member_places.at(id)]; }
+  Member& owner(AccountId account) { return member(accounts[account].member); }
+
+  void add_member(MemberId id) {
+    member_places[id] = members.size();
+    members.push_back({.id = id});
+  }
+
+  bool is_due(const Hold& hold, Time now) const { return hold.era < era || hold.expires_at <= now; }
+};
+
+}  // namespace replay
+}  // namespace keelhold

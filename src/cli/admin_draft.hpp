@@ -1,0 +1,28 @@
+#pragma once
+
+// What the subcommands of `admin` that make a motion have in common. With --propose each only writes it to a
+// file. Without, it also signs and submits it, for somebody who holds enough keys.
+
+#include "cli/admin_submit.hpp"
+
+namespace keelhold::cli {
+
+struct DraftOptions : AdminOptions {
+  std::filesystem::path motion_file;  // of --propose
+  bool is_withdrawal = false;         // which takes no --serial
+};
+
+// Works out what is to be signed.
+template <class Drafted>
+using Draft = std::function<Expected<Drafted>(const Cluster&, const DraftOptions&, Output&)>;
+
+Action drafting_action(CLI::App& command, Draft<Motion> draft);
+// For a motion under the directory's own genesis file.
+Action motion_action(CLI::App& command, Draft<Matter> draft);
+Expected<Motion> motion_for(const Cluster& cluster, const Expected<Matter>& matter);
+
+CLI::Option* add_public_key(CLI::App& command, PublicKey& key, const std::string& description);
+
+void show(const Motion& motion, const Cluster* known, Output& output);
+
+}  // namespace keelhold::cli

@@ -1,0 +1,83 @@
+#include "cli/admin_windows.hpp"
+
+#include "cli/admin_submit.hpp"
+#include "cli/entry_words.hpp"
+#include "cli/options.hpp"
+#include "gateway/entry_json.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+Expected<> close_window(OperatorDesk& desk, WindowNumber window, Output& output) {
+  const auto result = desk.close_window(window);
+  if (!result) return report_unknown(result.error(), output);
+  note_outcome(result->disposition, result->position, output);
+  if (result->disposition == Disposition::executed) {
+    output.say("Closed window {}, and opened window {} (journal position {}).", window, window + 1,
+               result->position);
+  } else if (result->disposition == Disposition::already) {
+    output.say("Window {} is closed already, since before journal position {}.", window, result->position);
+  } else if (result->disposition == Disposition::too_early) {
+    return failure(
+        "it is too early to close window {}: it has not begun, or {} closed windows are still unsettled",
+        window, limits::unsettled_windows);
+  } else {
+    return failure("there is no window {}: the first is 1", window);
+  }
+  return {};
+}
+
+nlohmann::ordered_json as_json(const MemberTotals& member) {
+  return as_in_http([&](JsonObject& json) {
+    json.emplace("institution", member.member);
+    add_totals(json, member.totals);
+  });
+}
+
+Expected<> show_window(OperatorDesk& desk, WindowNumber window, Output& output) {
+  const auto answer = desk.window(window);
+  KEELHOLD_TRY(answer);
+  const std::optional<WindowStatement>& statement = *answer;
+  if (!statement)
+    return failure("there is no window {}: the first is 1, and each opens when the one before it is closed",
+                   window);
+  output.json = {{"window", std::to_string(window)},
+                 {"state", to_string(statement->state)},
+                 {"members", nlohmann::ordered_json::array()}};
+  output.say("Window {} is {}.", window, to_string(statement->state));
+  const auto say_row = [&](const auto&... cells) {
+    output.say("{:>11} {:>10} {:>16} {:>10} {:>16} {:>16} {:>16} {:>16}", cells...);
+  };
+  say_row("institution", "payments", "paid", "receipts", "received", "net", "funded", "defunded");
+  for (const MemberTotals& member : statement->members) {
+    const WindowTotals& totals = member.totals;
+    output.json["members"].push_back(as_json(member));
+    say_row(member.member, totals.paid_count, totals.paid.value(), totals.received_count,
+            totals.received.value(), totals.net(), totals.funded.value(), totals.defunded.value());
+  }
+  return {};
+}
+
+Action window_action(CLI::App& command, Expected<> (*act)(OperatorDesk&, WindowNumber, Output&)) {
+  auto options = std::make_shared<AdminOptions>();
+  auto window = std::make_shared<WindowNumber>();
+  add_number(command, "--window", *window, "Its number; the first is 1")->required();
+  add_clerk_options(command, *options);
+  return [options, window, act](Output& output) -> Expected<> {
+    const auto cluster = ClusterDirectory(options->directory).load_cluster_with_hosts();
+    KEELHOLD_TRY(cluster);
+    return with_desk(*cluster, *options, [&](OperatorDesk& desk) { return act(desk, *window, output); });
+  };
+}
+
+}  // namespace
+
+Action close_window_command(CLI::App& command) {
+  return window_action(command, close_window);
+}
+
+Action show_window_command(CLI::App& command) {
+  return window_action(command, show_window);
+}
+
+}  // namespace keelhold::cli

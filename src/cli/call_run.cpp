@@ -1,0 +1,295 @@
+#include "cli/call_run.hpp"
+
+#include "base/overloaded.hpp"
+#include "cli/entry_words.hpp"
+#include "cli/old_runs.hpp"
+#include "client/untold_transfer.hpp"
+#include "gateway/clearing_reads.hpp"
+#include "gateway/entry_json.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+std::string_view noun_for(const CallOperation& operation) {
+  constexpr std::array nouns{"transfer", "hold",    "capture",         "void",
+                             "return",   "opening", "change of state", "cancellation"};
+  static_assert(nouns.size() == std::variant_size_v<CallOperation>);
+  return nouns.at(operation.index());
+}
+
+std::string success_in_words(const CallOperation& operation, const FilledIn& filled_in) {
+  const auto money = [](std::string_view verb, const auto& payment) {
+    return fmt::format("{} {} from account {} to account {}", verb, payment.amount, payment.debit,
+                       payment.credit);
+  };
+  return std::visit(Overloaded{
+                        [&](const MakeTransfer& transfer) { return money("Moved", transfer); },
+                        [&](const PlaceHold& hold) { return money("Reserved a payment of", hold.transfer); },
+                        [&](const CaptureHold& /*capture*/) { return money("Moved", filled_in); },
+                        [&](const VoidHold& /*hold*/) {
+                          return fmt::format("Freed {} in account {}", filled_in.amount, filled_in.debit);
+                        },
+                        [&](const ReturnPayment& back) { return money("Returned", back); },
+                        [&](const OpenOwnAccounts& opening) {
+                          if (opening.count == 1) return fmt::format("Opened account {}", filled_in.credit);
+                          return fmt::format("Opened accounts {} to {}", filled_in.credit,
+                                             filled_in.credit + opening.count - 1);
+                        },
+                        [](const SetAccountState& change) {
+                          return fmt::format("Set account {} to {}", change.account, to_string(change.state));
+                        },
+                        [](const CancelKey& /*cancel*/) {
+                          return std::string("Cancelled: nothing has moved under that id, and nothing will");
+                        },
+                    },
+                    operation);
+}
+
+// One run of the command.
+class CallRun {
+ public:
+  CallRun(const LocalGateways& local, ActingGateway& acting, CallOperation operation, UntoldTransfer untold,
+          Duration timeout, Output& output)
+      : local_(local),
+        acting_(acting),
+        book_(acting.gateway.id()),
+        operation_(std::move(operation)),
+        untold_(std::make_shared<UntoldTransfer>(std::move(untold))),
+        deadline_(acting.client.now() + timeout),
+        output_(output) {}
+
+  Expected<> pay(const std::optional<std::string>& given_key);
+  Expected<> ask_about(const std::string& name, const TransferName& told);
+
+ private:
+  Expected<> refuse_to_repeat(const std::string& key, const PayAnswer& answer);
+  Expected<> refuse_to_repeat_old_run(const OldRuns& runs);
+  Expected<> report_earlier(const std::string& name, std::string_view outcome);
+  Expected<> report_unsent(const std::string& name, const TransferName& told, const Format1Book& old);
+  void forget_once_told() {
+    output_.on_delivered = [untold = untold_] { untold->forget(); };
+  }
+  void describe(const std::string& name, std::string_view outcome);
+  Expected<> report_unknown(const std::string& name, std::string_view why);
+  Expected<> report(const CallResult& result);
+  std::string reason_for(PayStatus status) const;
+
+  const LocalGateways& local_;
+  ActingGateway& acting_;
+  BookId book_;
+  CallOperation operation_;
+  std::shared_ptr<UntoldTransfer> untold_;
+  Time deadline_;
+  Output& output_;
+};
+
+Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
+  const auto noted = untold_->key();
+  if (!given_key) KEELHOLD_TRY(noted);
+  const std::optional<std::string> known_key = given_key ? given_key : *noted;
+  auto& [client, gateway] = acting_;
+  BookPayer& payer = gateway.open_book(
+      {.book = book_, .reach = max_key_lead, .has_only_new_keys = !known_key, .keys_never_expire = true});
+  client.run_until(gateway, [&] { return payer.refusal() != PayStatus::not_ready; }, deadline_);
+  if (const auto refusal = payer.refusal(); refusal && !known_key) {
+    return failure("the {} was not sent, and never will be: {}", noun_for(operation_), reason_for(*refusal));
+  }
+  const bool is_noted = known_key && noted && *noted == known_key;
+  if (const BookReading* book = payer.book(); book != nullptr && !is_noted) {
+    const auto runs = OldRuns::open(local_, book_, book->format1);
+    KEELHOLD_TRY(runs);
+    KEELHOLD_TRY(given_key ? runs->check_is_new(*given_key) : refuse_to_repeat_old_run(*runs));
+  }
+  const std::string key = known_key.value_or(new_dated_key(client.loop()));
+  if (!known_key) KEELHOLD_TRY(untold_->note(key));
+  PayAnswer answer;
+  bool is_answered = false;
+  payer.pay({.key = key, .operations = {operation_}}, deadline_, [&](PayAnswer told) {
+    answer = std::move(told);
+    is_answered = true;
+  });
+  client.run_until(gateway, [&] { return is_answered; });
+
+  if (is_final(answer.status) && (!given_key || is_noted)) forget_once_told();
+  if (known_key && !given_key) return refuse_to_repeat(key, answer);
+  const bool cancels = std::holds_alternative<CancelKey>(operation_);
+  if (answer.status == (cancels ? PayStatus::discarded : PayStatus::decided)) return report(answer.result);
+  if (answer.status == PayStatus::already_decided) {
+    describe(key, "already_decided");
+    return failure("id {} has a verdict already: repeat its command with this --id to learn it", key);
+  }
+  if (answer.status == PayStatus::other_contents) {
+    describe(key, "id_conflict");
+    return failure("id {} belongs to another transfer; nothing moved", key);
+  }
+  if (answer.status == PayStatus::discarded) {
+    describe(key, "discarded");
+    return failure("id {} was cancelled: it moved nothing and never will", key);
+  }
+  return report_unknown(key, reason_for(answer.status));
+}
+
+Expected<> CallRun::refuse_to_repeat(const std::string& key, const PayAnswer& answer) {
+  if (answer.status == PayStatus::decided)
+    return report_earlier(std::to_string(answer.result.id), to_string(answer.result.verdict));
+  return report_earlier(key, is_final(answer.status) ? "discarded" : "unknown");
+}
+
+Expected<> CallRun::refuse_to_repeat_old_run(const OldRuns& runs) {
+  const auto* transfer = std::get_if<MakeTransfer>(&operation_);
+  if (transfer == nullptr) return {};
+  const auto untold = runs.untold(acting_, *transfer, deadline_);
+  if (!untold) {
+    return failure("the transfer was not sent, and never will be: {}",
+                   explain(untold.error(), acting_.gateway));
+  }
+  for (const JournalEntry& entry : *untold) {
+    if (untold_->is_old_verdict_told(entry.id)) continue;
+    output_.on_delivered = [marks = untold_, id = entry.id] { marks->mark_old_verdict_told(id); };
+    return report_earlier(std::to_string(entry.id), to_string(verdict_of(entry.outcome)));
+  }
+  return {};
+}
+
+Expected<> CallRun::report_earlier(const std::string& name, std::string_view outcome) {
+  std::string_view advice = "It moved nothing, so you may run this again";
+  if (outcome == "ok") advice = "Run this again only if you mean a second payment";
+  if (outcome == "unknown") advice = "Run this again to learn its outcome";
+  output_.json = {{"gateway", book_}, {"earlier", {{"id", name}, {"outcome", outcome}}}};
+  return failure(
+      "nothing new was sent, since an earlier run never told the verdict on an equal {}: id {}, which "
+      "is {}. {}",
+      noun_for(operation_), name, outcome, advice);
+}
+
+// For a name of two numbers that no entry bears.
+Expected<> CallRun::report_unsent(const std::string& name, const TransferName& told, const Format1Book& old) {
+  const auto runs = OldRuns::open(local_, book_, old);
+  KEELHOLD_TRY(runs);
+  const bool is_void = runs->was_never_sent(told);
+  describe(name, is_void ? "void" : "unknown");
+  if (is_void) return failure("id {} was never sent: it moved nothing and never will", name);
+  return failure(
+      "the outcome is unknown here, since id {0} may be an HTTP gateway's: ask it with GET /v1/transfers/{0}",
+      name);
+}
+
+Expected<> CallRun::ask_about(const std::string& name, const TransferName& told) {
+  if (told.check != 0) {
+    const auto read = acting_.await<Readings>(
+        [&](auto done) { acting_.gateway.read({ReadBook{book_}}, deadline_, std::move(done)); });
+    if (!read) return report_unknown(name, explain(read.error(), acting_.gateway));
+    const Format1Book old = std::get<BookReading>(read->reads.front()).format1;
+    if (told.number > old.last_id) return report_unsent(name, told, old);
+  }
+  const auto found = acting_.await<PlacedEntry>(
+      [&](auto done) { acting_.gateway.look_up(book_, told.number, deadline_, std::move(done)); });
+  if (!found && found.error() == ReadError::not_found) {
+    return failure("the ledger has no id {} of gateway {} so far", name, book_);
+  }
+  if (!found) return report_unknown(name, explain(found.error(), acting_.gateway));
+
+  bool is_void = false;
+  if (const auto* old = std::get_if<JournalEntry>(&found->entry)) {
+    is_void = old->kind == EntryKind::void_ids;
+    if (!is_void &&
+        CallOperation(MakeTransfer{old->debit, old->credit, old->amount, old->reference}) == operation_ &&
+        (told.check == 0 || told.check == old->origin)) {
+      return report({.id = told.number, .position = found->position, .verdict = verdict_of(old->outcome)});
+    }
+  } else if (const auto entry = decode_view(std::get<EntryView>(found->entry))) {
+    if (entry->type() == EntryType::void_ids) {
+      describe(name, "unknown");
+      return failure(
+          "the outcome is unknown: a recovery may have lost id {}, and its payment may have been made under "
+          "another. See the statement",
+          name);
+    }
+    if (told.check == 0 && operation_of(*entry) == operation_) {
+      const Digest& ledger = acting_.client.trust().cluster().ledger_id();
+      const auto noted = untold_->key().value_or(std::nullopt);
+      if (noted && key_digest(ledger, book_, *noted) == entry->first.key) forget_once_told();
+      return report(result_in(found->position, *entry));
+    }
+  }
+  describe(name, is_void ? "void" : "id_conflict");
+  output_.json["position"] = found->position;
+  const std::string_view caution =
+      told.check != 0 ? ". Its outbox may have released it under another id, so see the statement first" : "";
+  if (is_void) return failure("id {} is void: it moved nothing and never will{}", told.number, caution);
+  return failure("id {} belongs to another transfer, at journal position {}; nothing moved{}", told.number,
+                 found->position, caution);
+}
+
+void CallRun::describe(const std::string& name, std::string_view outcome) {
+  output_.json = {{"gateway", book_}, {"id", name}, {"outcome", outcome}};
+  if (outcome == "unknown" || outcome == "discarded") output_.json["status"] = outcome;
+  if (const auto* sent = std::get_if<MakeTransfer>(&operation_))
+    output_.json.update({{"debit", sent->debit}, {"credit", sent->credit}, {"amount", sent->amount}});
+}
+
+Expected<> CallRun::report_unknown(const std::string& name, std::string_view why) {
+  describe(name, "unknown");
+  return failure("the outcome is unknown ({}); it may yet settle, so ask again with --gateway {} --id {}",
+                 why, book_, name);
+}
+
+Expected<> CallRun::report(const CallResult& result) {
+  describe(std::to_string(result.id), to_string(result.verdict));
+  output_.json.update(as_in_http([&](JsonObject& json) { add_verdict(json, operation_, result, 0); }));
+  if (result.time == Time{}) output_.json.erase("time");  // of format 1
+  if (result.verdict != Verdict::ok) {
+    return failure("declined: {} (id {}, journal position {})", to_string(result.verdict), result.id,
+                   result.position);
+  }
+  output_.say("{} (gateway {}, id {}, journal position {}).",
+              success_in_words(operation_, result.filled_in.empty() ? FilledIn() : result.filled_in.front()),
+              book_, result.id, result.position);
+  return {};
+}
+
+std::string CallRun::reason_for(PayStatus status) const {
+  if (status == PayStatus::dated_ahead) return "the id's date is over a minute ahead of a clock";
+  const bool is_refused = status == PayStatus::not_admitted || status == PayStatus::wrong_book;
+  return explain(is_refused ? ReadError::not_admitted : ReadError::unavailable, acting_.gateway);
+}
+
+// A noted run may have paid it already, so a failure here says nothing about that.
+Expected<> complete(ReturnPayment& back, ActingGateway& acting, Duration timeout) {
+  auto whole = acting.await<ReturnPayment>([&](auto done) {
+    complete_return(acting.gateway, back, acting.client.now() + timeout, std::move(done));
+  });
+  if (!whole && whole.error() == ReadError::not_found)
+    return failure("position {} has no settled transfer or capture to this member, in format 2",
+                   back.details.original);
+  if (!whole)
+    return failure("this run sent nothing, since it cannot read the original: {}",
+                   explain(whole.error(), acting.gateway));
+  back = std::move(*whole);
+  return {};
+}
+
+}  // namespace
+
+Expected<> make_call(const CallOptions& options, AccountId account, CallOperation operation, Output& output) {
+  const std::string name = options.id.value_or("");
+  const auto told = TransferName::parse(name);
+  if (options.id && (told ? told->number == 0 : !date_of_key(name))) {
+    return failure("--id takes an id as it was told, such as 17, or a UUIDv7");
+  }
+  if (told && std::holds_alternative<CancelKey>(operation))
+    return failure("only an --id that is a UUIDv7 can be cancelled");
+  const auto local = options.open();
+  KEELHOLD_TRY(local);
+  const auto acting = options.act_for(*local, account);
+  KEELHOLD_TRY(acting);
+  if (auto* back = std::get_if<ReturnPayment>(&operation))
+    KEELHOLD_TRY(complete(*back, **acting, options.timeout()));
+  auto untold =
+      UntoldTransfer::lock(local->state_directory(), (*acting)->gateway.id(), operation, options.timeout());
+  KEELHOLD_TRY(untold);
+  CallRun run(*local, **acting, std::move(operation), std::move(*untold), options.timeout(), output);
+  return told ? run.ask_about(name, *told) : run.pay(options.id);
+}
+
+}  // namespace keelhold::cli

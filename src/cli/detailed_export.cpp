@@ -1,0 +1,215 @@
+#include "cli/detailed_export.hpp"
+
+#include <fmt/ranges.h>
+
+#include <iomanip>
+#include <sstream>
+
+#include "audit/any_entry.hpp"
+#include "client/text_forms.hpp"
+
+namespace keelhold {
+namespace {
+
+// To the microsecond, which decides whether a hold had expired.
+std::string exact_time(Time time) {
+  if (!is_date(time)) return "impossible";
+  std::string text = format_time(time);
+  return text.insert(text.size() - 1, fmt::format(".{:06}", (time.time_since_epoch() % 1s).count()));
+}
+
+std::string number_cell(std::optional<u64> number) {
+  return number ? std::to_string(*number) : "";
+}
+
+// A spreadsheet would run a cell that begins like a formula, even in quotes, so it gets an apostrophe first.
+// So does one that begins with an apostrophe, which lets a program undo this.
+std::string text_cell(const std::string& text) {
+  if (text.empty()) return "";
+  const bool is_guarded = static_cast<u8>(text.front()) <= ' ' || text.find_first_of("=+-@'") == 0;
+  std::ostringstream cell;
+  cell << std::quoted(is_guarded ? "'" + text : text, '"', '"');
+  return std::move(cell).str();
+}
+
+// The cells that depend on an entry's type. Visit its tail with this.
+struct TypedCells {
+  void operator()(const tail::Transfer& transfer) { take_payment(transfer.details); }
+
+  void operator()(const tail::Hold& hold) {
+    take_payment(hold.details);
+    add("timeout", hold.timeout_seconds);
+    if (is_ok()) add("expires_at", exact_time(hold.expires_at));
+  }
+
+  void operator()(const tail::Capture& capture) {
+    take_end_of(capture.hold);
+    if (capture.is_whole) return add("whole", true);
+    amount = entry.amount;
+  }
+
+  void operator()(const tail::Void& voided) { take_end_of(voided.hold); }
+  void operator()(const tail::Expiry& expiry) { take_end_of(expiry.hold); }
+
+  void operator()(const tail::Return& returned) {
+    const auto& [original, original_amount, original_time, code, text] = returned.details;
+    take_payment({.remittance = text});
+    related = original;
+    add("code", std::string(code.begin(), code.end()));
+    add("original_amount", original_amount);
+    add("original_time", exact_time(original_time));
+  }
+
+  void operator()(const tail::Opening& opening) {
+    member = opening.member;
+    amount = entry.amount;
+    if (is_ok()) credit = entry.credit;
+  }
+
+  void operator()(const tail::State& change) {
+    credit = entry.credit;
+    add("state", to_string(change.state));
+  }
+
+  void operator()(const tail::Cancellation& /*cancellation*/) {}
+  void operator()(const tail::VoidIds& /*run*/) { amount = entry.amount; }
+
+  void operator()(const tail::Funding& /*funding*/) {
+    credit = entry.credit;
+    amount = entry.amount;
+  }
+
+  void operator()(const tail::Defunding& /*defunding*/) {
+    debit = entry.debit;
+    amount = entry.amount;
+  }
+
+  void operator()(const tail::Admission& admission) {
+    member = admission.member;
+    add("gateway", admission.gateway);
+    add("public_key", to_hex(admission.key));
+    if (entry.amount != 0) related = entry.amount - 1;
+  }
+
+  void operator()(const tail::Revocation& revocation) { add("gateway", revocation.gateway); }
+  void operator()(const tail::MemberAdded& added) { member = added.member; }
+
+  void operator()(const tail::Limits& set) {
+    const auto& [cap, max_accounts, max_holds, max_returns] = set.changes;
+    member = set.member;
+    if (cap) add("net_debit_cap", cap->has_value() ? number_cell(*cap) : "none");
+    if (max_accounts) add("max_accounts", *max_accounts);
+    if (max_holds) add("max_holds", *max_holds);
+    if (max_returns) add("max_returns", *max_returns);
+  }
+
+  void operator()(const tail::Suspension& suspension) { member = suspension.member; }
+
+  void operator()(const tail::Resumption& resumption) {
+    member = resumption.member;
+    if (resumption.suspension != no_position) related = resumption.suspension;
+  }
+
+  void operator()(const tail::Window& closed) {
+    const auto& [paid_count, paid, received_count, received, funded, defunded] = closed.totals;
+    add("paid_count", paid_count);
+    add("paid", paid.value());
+    add("received_count", received_count);
+    add("received", received.value());
+    add("net", closed.totals.net());
+    add("funded", funded.value());
+    add("defunded", defunded.value());
+  }
+
+  void operator()(const tail::WindowClosed& closed) { add("window", closed.window); }
+  void operator()(const tail::WindowSettled& settled) { add("window", settled.window); }
+  void operator()(const tail::SetTime& set) { add("not_before", exact_time(set.not_before)); }
+  void operator()(const tail::Version& raised) { add("version", raised.version); }
+
+  bool is_ok() const { return entry.verdict == Verdict::ok; }
+  void add(std::string_view name, const auto& value) { details.push_back(fmt::format("{}={}", name, value)); }
+
+  void take_payment(const PaymentDetails& sent) {
+    debit = entry.debit;
+    credit = entry.credit;
+    amount = entry.amount;
+    texts = sent;
+    if (sent.credit_member) add("expected_member", *sent.credit_member);
+  }
+
+  // A decline names no account, since it may be about another member's hold.
+  void take_end_of(Position hold) {
+    related = hold;
+    if (is_ok()) take_payment({});
+  }
+
+  const Entry& entry;
+  std::optional<u64> member;
+  std::optional<u64> debit;
+  std::optional<u64> credit;
+  std::optional<u64> amount;
+  std::optional<u64> related;
+  PaymentDetails texts;
+  std::vector<std::string> details;
+};
+
+// The cells `gateway` and `id`. The first side shows its member's volume, so no other member gets it.
+std::string take_first_side(const Entry& entry, TypedCells& cells) {
+  const FirstSide& side = entry.first;
+  if (const u64 serial = serial_of(entry); serial != 0) cells.add("serial", serial);
+  if (!side.is_of_call() && entry.type() != EntryType::void_ids) return ",";
+  if (side.is_of_call() && side.signer != side.book) cells.add("signer", side.signer);
+  if (side.count > 1) {
+    cells.add("index", side.index);
+    cells.add("count", side.count);
+  }
+  if (side.atomic) cells.add("atomic", true);
+  return fmt::format("{},{}", side.book, side.id);
+}
+
+// The cells `debit_member`, `credit_member` and `net`.
+std::string party_cells(const Entry& entry, std::optional<MemberId> reader) {
+  if (!entry.second_member) return ",,";
+  const auto payer = entry.first_is_payee ? entry.second_member : entry.first_member;
+  const auto payee = entry.first_is_payee ? entry.first_member : entry.second_member;
+  const bool counts = reader && entry.moves_money() && payer != payee;
+  return fmt::format("{},{},{}", number_cell(payer), number_cell(payee),
+                     counts ? fmt::format("{}{}", payer == reader ? "-" : "", entry.amount) : "");
+}
+
+}  // namespace
+
+std::string DetailedExport::row(Position position, const Entry& entry, ByteView stored) {
+  // Windows and feeds begin with format 2.
+  const auto window =
+      stored.size() == JournalEntry::encoded_bytes ? std::nullopt : std::optional(open_window_);
+  if (entry.type() == EntryType::window_closed) ++open_window_;
+  const bool sees_first_side = !scope_.member || entry.first_member == scope_.member;
+  if (!sees_first_side && entry.second_member != scope_.member) return "";
+  if (scope_.window && window != scope_.window) return "";
+
+  TypedCells cells{entry, entry.first_member};
+  std::visit(cells, entry.tail);
+  const std::string book_and_id = sees_first_side ? take_first_side(entry, cells) : ",";
+  const SequenceNumber sequence = sees_first_side ? entry.first.sequence : entry.second.sequence;
+  const std::array line{std::to_string(position),
+                        exact_time(entry.time),
+                        number_cell(window),
+                        scope_.member && window ? std::to_string(sequence) : "",
+                        std::string(to_string(entry.type())),
+                        std::string(to_string(entry.verdict)),
+                        number_cell(cells.member),
+                        book_and_id,
+                        number_cell(cells.debit),
+                        number_cell(cells.credit),
+                        number_cell(cells.amount),
+                        party_cells(entry, scope_.member),
+                        number_cell(cells.related),
+                        fmt::to_string(fmt::join(cells.details, " ")),
+                        text_cell(format_reference(entry.reference)),
+                        text_cell(cells.texts.end_to_end_id),
+                        text_cell(cells.texts.remittance)};
+  return fmt::format("{}\n", fmt::join(line, ","));
+}
+
+}  // namespace keelhold

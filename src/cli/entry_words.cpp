@@ -1,0 +1,82 @@
+#include "cli/entry_words.hpp"
+
+#include <boost/json/serialize.hpp>
+
+#include "client/text_forms.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+bool shows_id(const Entry& entry) {
+  return entry.first.is_of_call() || (entry.type() == EntryType::void_ids && entry.first.id != 0);
+}
+
+// Nothing for a kind that its name describes well enough.
+std::optional<std::string> notice_of(const Entry& entry) {
+  const EntryType type = entry.type();
+  if (type == EntryType::funding)
+    return fmt::format("the funding of account {} with {}", entry.credit, entry.amount);
+  if (type == EntryType::defunding)
+    return fmt::format("the defunding of account {} by {}", entry.debit, entry.amount);
+  if (type == EntryType::opening && entry.verdict == Verdict::ok)
+    return fmt::format("the opening of {} accounts from number {} on", entry.amount, entry.credit);
+  if (const auto* change = std::get_if<tail::State>(&entry.tail))
+    return fmt::format("a change of account {} to {}", entry.credit, to_string(change->state));
+  if (const auto* capture = std::get_if<tail::Capture>(&entry.tail))
+    return fmt::format("a capture of hold {}", capture->hold);
+  if (const auto* voided = std::get_if<tail::Void>(&entry.tail))
+    return fmt::format("a void of hold {}", voided->hold);
+  if (const auto* expiry = std::get_if<tail::Expiry>(&entry.tail))
+    return fmt::format("the expiry of hold {}", expiry->hold);
+  if (const auto* window = std::get_if<tail::Window>(&entry.tail))
+    return fmt::format("the close of window {} ({})", window->window, in_words(window->totals));
+  return std::nullopt;
+}
+
+}  // namespace
+
+nlohmann::ordered_json as_in_http(const std::function<void(JsonObject&)>& add) {
+  JsonObject json = new_json_object();
+  add(json);
+  return nlohmann::ordered_json::parse(boost::json::serialize(json));
+}
+
+std::string in_words(const WindowTotals& totals) {
+  return fmt::format("{} paid in {} payments, {} received in {}, net {}; {} funded, {} defunded",
+                     totals.paid.value(), totals.paid_count, totals.received.value(), totals.received_count,
+                     totals.net(), totals.funded.value(), totals.defunded.value());
+}
+
+std::string in_words(MemberId member, const PageEntry& event) {
+  const auto entry = decode_view(event.view);
+  return fmt::format("{}  {}  {}", to_string(cursor_after(event, member)), format_time(event.view.head.time),
+                     entry ? in_words(*entry) : "An entry that only a later release can read.");
+}
+
+std::string in_words(const Entry& entry) {
+  const EntryType type = entry.type();
+  if (type == EntryType::void_ids && shows_id(entry)) {
+    return fmt::format("Nothing moved, or ever will, under gateway {}'s {} ids from {} on.", entry.first.book,
+                       entry.amount, entry.first.id);
+  }
+  const bool pays =
+      type == EntryType::transfer || type == EntryType::capture || type == EntryType::return_payment;
+  // A declined capture names no accounts.
+  if ((!pays && type != EntryType::hold) || (type == EntryType::capture && entry.verdict != Verdict::ok)) {
+    return fmt::format("No transfer: {}, which ended as {}.",
+                       notice_of(entry).value_or(fmt::format("an entry of the kind {}", to_string(type))),
+                       to_string(entry.verdict));
+  }
+  const std::string what =
+      fmt::format("{}{} from account {} to account {} ({}reference \"{}\")",
+                  type == EntryType::transfer ? "" : fmt::format("a {} of ", to_string(type)), entry.amount,
+                  entry.debit, entry.credit,
+                  shows_id(entry) ? fmt::format("gateway {}, id {}, ", entry.first.book, entry.first.id) : "",
+                  format_reference(entry.reference));
+  if (entry.verdict != Verdict::ok) {
+    return fmt::format("Declined as {}, so nothing moved: {}.", to_string(entry.verdict), what);
+  }
+  return fmt::format("{}: {}.", pays ? "Settled" : "Reserved, but not paid", what);
+}
+
+}  // namespace keelhold::cli

@@ -1,0 +1,21 @@
+#pragma once
+
+// How the commands show an entry of format 2.
+
+#include <nlohmann/json.hpp>
+
+#include "gateway/json.hpp"
+#include "protocol/feed.hpp"
+
+namespace keelhold::cli {
+
+// The object that `add` fills, by a function of gateway/entry_json.hpp.
+nlohmann::ordered_json as_in_http(const std::function<void(JsonObject&)>& add);
+
+// One line. It begins with "Settled" only if money moved from one account to another.
+std::string in_words(const Entry& entry);
+// With its cursor and time.
+std::string in_words(MemberId member, const PageEntry& event);
+std::string in_words(const WindowTotals& totals);
+
+}  // namespace keelhold::cli

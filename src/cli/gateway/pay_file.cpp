@@ -1,0 +1,224 @@
+#include <iconv.h>
+
+#include "base/text.hpp"
+#include "cli/gateway/payroll_report.hpp"
+#include "cli/gateway/payroll_run.hpp"
+#include "cli/gateway_options.hpp"
+#include "client/text_forms.hpp"
+#include "os/clock.hpp"
+#include "os/cluster_files.hpp"
+#include "payroll/sum_rows.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+// All rows are held in memory.
+constexpr std::size_t max_file_bytes = 256 * mib;
+constexpr std::size_t reads_per_command = 1000;
+
+struct PayFileOptions : GatewayOptions {
+  std::filesystem::path file;
+  std::string name;
+  bool is_dry_run = false;
+  std::optional<u64> expected_count;
+  std::optional<u64> expected_sum;
+  std::optional<AccountId> debit;
+  std::vector<std::string> columns;
+  std::string amount_format;
+  std::string encoding;
+  std::optional<BookId> book;
+  std::filesystem::path report;
+};
+
+Expected<Bytes> to_utf8(Bytes bytes, const std::string& encoding) {
+  const iconv_t converter = ::iconv_open("UTF-8", encoding.c_str());
+  if (std::bit_cast<std::intptr_t>(converter) == -1)
+    return failure("--encoding: {} is unknown; `iconv --list` has the names", encoding);
+  Bytes converted(4 * bytes.size());
+  auto* from = reinterpret_cast<char*>(bytes.data());
+  auto* to = reinterpret_cast<char*>(converted.data());
+  std::size_t left = bytes.size();
+  std::size_t room = converted.size();
+  ::iconv(converter, &from, &left, &to, &room);
+  ::iconv_close(converter);
+  if (left > 0) return failure("the file is not {} text, from byte {} on", encoding, bytes.size() - left);
+  converted.resize(converted.size() - room);
+  return converted;
+}
+
+Expected<PayrollLayout> layout_of(const PayFileOptions& options) {
+  PayrollLayout layout{.debit = options.debit};
+  for (const std::string& column : options.columns) {
+    const std::size_t sign = column.find('=');
+    if (sign == std::string::npos || sign + 1 == column.size() ||
+        !layout.headings.emplace(column.substr(0, sign), column.substr(sign + 1)).second)
+      return failure("--column takes a field and its heading, once for each field, as in credit=Account");
+  }
+  if (options.amount_format.empty()) return layout;
+  const auto format = AmountFormat::like(options.amount_format);
+  if (!format) {
+    return failure(
+        "--amount-format takes 1234 as the file writes it, with as many decimals as the currency has: "
+        "1,234.56 or 1.234,56");
+  }
+  layout.amounts = *format;
+  return layout;
+}
+
+Expected<PayrollFile> load(const PayFileOptions& options) {
+  const auto layout = layout_of(options);
+  KEELHOLD_TRY(layout);
+  auto bytes = load_file(options.file, max_file_bytes);
+  if (bytes && !bytes->empty() && !options.encoding.empty())
+    bytes = to_utf8(std::move(*bytes), options.encoding);
+  KEELHOLD_TRY(bytes);
+  const auto text = as_text(*bytes);
+  if (!text)
+    return failure("{} is not UTF-8 text: save it as CSV, or give --encoding utf-16", options.file.string());
+  return read_payroll(*text, *layout);
+}
+
+Expected<> check(const PayFileOptions& options, const PayrollFile& file, const ControlTotal& total) {
+  if (!file.bad_rows.empty()) return failure("nothing was sent, since {} rows are bad", file.bad_rows.size());
+  if (file.rows.empty()) return failure("the file has no payment below its header");
+  if (options.expected_count && *options.expected_count != total.count)
+    return failure("nothing was sent, since the file has {} payments, not {}", total.count,
+                   *options.expected_count);
+  if (options.expected_sum && *options.expected_sum != total.sum)
+    return failure("nothing was sent, since the file adds up to {} minor units, not {}", total.sum,
+                   *options.expected_sum);
+  if (options.expected_count || options.expected_sum) return {};
+  if (const auto row = find_sum_row(file)) {
+    return failure(
+        "nothing was sent, since row {} {}, and may be a total. Remove every row of totals, or, if this one "
+        "is a payment, give --expect-count or --expect-total",
+        row->number, row->sign);
+  }
+  return {};
+}
+
+// Whether each paying account could pay its unpaid rows now. Nobody may read another member's accounts, so a
+// dry run cannot check the payees.
+Expected<> check_funds(const Payroll& payroll, ActingGateway& acting, Duration timeout, Output& output) {
+  std::map<AccountId, ControlTotal> needs;
+  for (const PayrollRow& row : payroll.rows()) {
+    if (row.status == RowStatus::unpaid) needs[row.transfer.debit].add(row);
+  }
+  auto& listed = output.json["short_accounts"] = nlohmann::ordered_json::array();
+  for (auto need = needs.begin(); need != needs.end();) {
+    std::vector<LedgerRead> reads;
+    for (auto next = need; next != needs.end() && reads.size() < reads_per_command; ++next)
+      reads.emplace_back(ReadBalance{next->first});
+    const auto readings = acting.await<Readings>(
+        [&](auto done) { acting.gateway.read(reads, acting.client.now() + timeout, std::move(done)); });
+    if (!readings) return failure("cannot read the balances: {}", explain(readings.error(), acting.gateway));
+    for (const ReadResult& read : readings->reads) {
+      const auto [account, total] = *need++;
+      const auto* balance = std::get_if<BalanceReading>(&read);
+      const bool can_pay = balance != nullptr && balance->state == AccountState::active;
+      const Amount available = can_pay ? balance->balance - balance->reserved : 0;
+      if (available >= total.sum) continue;
+      listed.push_back({{"account", account},
+                        {"needed", fmt::format("{}", total.sum)},
+                        {"available", std::to_string(available)}});
+      output.say(
+          "Account {} is to pay {}, but {}.", account, total.sum,
+          can_pay ? fmt::format("has {} available", available) : "is no active account of this member");
+    }
+  }
+  if (!listed.empty())
+    return failure("this dry run sent nothing; {} accounts could not pay all their rows", listed.size());
+  output.say("This dry run sent nothing.");
+  return {};
+}
+
+Expected<> settle(const PayFileOptions& options, const std::optional<PayrollName>& name, Payroll& payroll,
+                  Output& output) {
+  const auto local = options.open();
+  KEELHOLD_TRY(local);
+  const auto opened = options.act_for(*local, payroll.rows().front().transfer.debit);
+  KEELHOLD_TRY(opened);
+  ActingGateway& acting = **opened;
+  Expected<> sent;
+  if (name) {
+    if (name->not_before() > acting.client.now())
+      return failure("a payroll with this date in its name cannot be paid before {}",
+                     format_time(*name->not_before()));
+    const auto member = read_member(acting, options.timeout());
+    KEELHOLD_TRY(member);
+    // Not this gateway's own, so that a run at any other finds the same keys.
+    const BookId book = options.book.value_or(member->first_book.value());
+    output.json["gateway"] = book;
+    PayrollRun run(acting, book, *name, options.timeout(), payroll);
+    const ProgressBar bar;
+    const auto show = [&] { bar.show(payroll.progress(), payroll.rows().size()); };
+    KEELHOLD_TRY(run.catch_up(show));
+    if (!options.is_dry_run) sent = run.pay(show);
+  }
+  const Expected<> complete = report_payroll(payroll, output);
+  const Expected<> written = options.report.empty() ? Expected<>() : write_report(payroll, options.report);
+  KEELHOLD_TRY(sent);
+  if (!written)
+    return failure("{}. What was paid stays paid: for the report, run this again with the same --name",
+                   written.error().message);
+  KEELHOLD_TRY(complete);
+  return options.is_dry_run ? check_funds(payroll, acting, options.timeout(), output) : Expected<>();
+}
+
+Expected<> run(const PayFileOptions& options, Output& output) {
+  const auto name = PayrollName::parse(options.name);
+  if (!name && !(options.is_dry_run && options.name.empty())) {
+    return failure(
+        "give this payroll a --name of up to 64 letters, digits, dots, dashes and underscores, such as "
+        "{:.10}-salaries. Runs with one name pay each row once",
+        format_time(Clock().now()));
+  }
+  std::error_code missing;
+  if (std::filesystem::equivalent(options.file, options.report, missing))
+    return failure("--report would overwrite the payroll");
+  auto file = load(options);
+  KEELHOLD_TRY(file);
+  KEELHOLD_TRY(check(options, *file, report_file(*file, output)));
+  Payroll payroll(std::move(file->rows));
+  return settle(options, name, payroll, output);
+}
+
+}  // namespace
+
+Action pay_file_command(CLI::App& command) {
+  auto options = std::make_shared<PayFileOptions>();
+  command
+      .add_option("file", options->file,
+                  "CSV with the columns debit, credit and amount, and any of reference, end_to_end_id, "
+                  "remittance and credit_member")
+      ->required();
+  command.add_option("--name", options->name,
+                     "The same for every run of this payroll, and new for the next. Best is one that begins "
+                     "with its date: 2027-05-31-salaries");
+  // Shows the totals before any money moves. Off, because the command is there to pay; turn it on for a new
+  // file. See journal/pay-file.md.
+  command.add_flag("--dry-run", options->is_dry_run,
+                   "Check the file and the paying accounts' funds, and pay nothing");
+  add_number(command, "--expect-count", options->expected_count,
+             "Pay nothing unless the file has this many payments");
+  add_number(command, "--expect-total", options->expected_sum,
+             "Pay nothing unless they add up to this, in minor units");
+  add_number(command, "--debit", options->debit, "The paying account, if the file has no such column");
+  command
+      .add_option("--column", options->columns,
+                  "A column with another heading, as in 'amount=Net pay'. May be repeated")
+      ->allow_extra_args(false);
+  command.add_option("--amount-format", options->amount_format,
+                     "1234 as the file writes it, with the currency's decimals: 1,234.56 or 1.234,56 "
+                     "(default: digits alone, in minor units)");
+  command.add_option("--encoding", options->encoding, "Such as windows-1252 or utf-16 (default: UTF-8)");
+  command.add_option("--report", options->report,
+                     "Write each row's status, id and position to this CSV file");
+  options->add_to(command);
+  add_number(
+      command, "--book", options->book,
+      "The book that holds the name (default: the member's first). In another book, it is another payroll");
+  return [options](Output& output) { return run(*options, output); };
+}
+
+}  // namespace keelhold::cli

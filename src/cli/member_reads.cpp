@@ -1,0 +1,84 @@
+// `member`, `window` and `entry`. With --json each prints what its path under /v1 does.
+
+#include "cli/entry_words.hpp"
+#include "cli/gateway_options.hpp"
+#include "gateway/clearing_reads.hpp"
+#include "gateway/entry_json.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+struct MemberOptions : GatewayOptions {
+  u64 number = 0;  // of a window, or a position
+};
+
+using Show = Expected<>(const MemberOptions& options, ActingGateway& acting, Output& output);
+
+Expected<> show_member(const MemberOptions& options, ActingGateway& acting, Output& output) {
+  const auto member = read_member(acting, options.timeout());
+  KEELHOLD_TRY(member);
+  output.json = as_in_http([&](JsonObject& json) { add_member(json, *member); });
+  const MemberLimits& limits = member->limits;
+  output.say("Member {} is {}. Its last event is number {}, and window {} is open.", member->member,
+             member->suspension ? "suspended" : "active", member->sequence, member->window);
+  output.say("Its debt is {}, and its net debit cap is {}.", member->debt.value(),
+             limits.net_debit_cap ? std::to_string(*limits.net_debit_cap) : "not set");
+  output.say("It may have {} accounts of its own opening, {} open holds and {} recent returns.",
+             limits.max_accounts, limits.max_holds, limits.max_returns);
+  return {};
+}
+
+Expected<> show_window(const MemberOptions& options, ActingGateway& acting, Output& output) {
+  const auto window = acting.await<WindowReading>([&](auto done) {
+    read_window(acting.gateway, options.number, acting.client.now() + options.timeout(), std::move(done));
+  });
+  if (!window && window.error() == ReadError::not_found)
+    return failure("this member has no window {}: `keelhold member` names the open one", options.number);
+  if (!window) return failure("cannot read the window: {}", explain(window.error(), acting.gateway));
+  output.json = as_in_http([&](JsonObject& json) { add_window(json, options.number, *window); });
+  output.say("Window {} is {}: {}.", options.number, to_string(window->state), in_words(window->totals));
+  return {};
+}
+
+Expected<> show_entry(const MemberOptions& options, ActingGateway& acting, Output& output) {
+  const auto event = acting.await<PageEntry>([&](auto done) {
+    acting.gateway.entry_at(options.number, acting.client.now() + options.timeout(), std::move(done));
+  });
+  if (!event)
+    return failure("cannot read position {}: {}", options.number, explain(event.error(), acting.gateway));
+  const MemberId member = acting.gateway.member().value();
+  output.json = as_in_http([&](JsonObject& json) { add_event(json, member, *event); });
+  output.say("{}", in_words(member, *event));
+  return {};
+}
+
+Action as_member(CLI::App& command, const std::shared_ptr<MemberOptions>& options, Show* show) {
+  options->add_for_member(command);
+  return [options, show](Output& output) -> Expected<> {
+    const auto local = options->open();
+    KEELHOLD_TRY(local);
+    const auto acting = options->act_for(*local, 0);
+    KEELHOLD_TRY(acting);
+    return show(*options, **acting, output);
+  };
+}
+
+}  // namespace
+
+Action member_command(CLI::App& command) {
+  return as_member(command, std::make_shared<MemberOptions>(), show_member);
+}
+
+Action window_command(CLI::App& command) {
+  const auto options = std::make_shared<MemberOptions>();
+  add_number(command, "window,--window", options->number, "Its number, from 1")->required();
+  return as_member(command, options, show_window);
+}
+
+Action entry_command(CLI::App& command) {
+  const auto options = std::make_shared<MemberOptions>();
+  add_number(command, "position,--position", options->number, "Its place in the journal")->required();
+  return as_member(command, options, show_entry);
+}
+
+}  // namespace keelhold::cli

@@ -1,0 +1,1 @@
+keelhold_command_program(store USES keelhold_s3)

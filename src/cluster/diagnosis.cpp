@@ -1,0 +1,205 @@
+#include "cluster/diagnosis.hpp"
+
+#include <map>
+#include <set>
+
+#include "base/rank.hpp"
+#include "cluster/lossy_links.hpp"
+
+namespace keelhold {
+namespace {
+
+// A time stands out if it is this many times the usual, and longer by a margin that users would notice.
+constexpr Duration::rep slow_factor = 4;
+constexpr Duration slow_margin = 25ms;
+constexpr Duration unreached_after = 5s;
+// With slower syncs, doors serve far less than a quota, and an ordinary load is throttled too.
+constexpr Duration sync_that_throttles_all = 200ms;
+// No sum of claimed times overflows.
+constexpr Duration max_claim = 1h;
+
+Duration bounded(Duration claim) {
+  return std::clamp<Duration>(claim, 0s, max_claim);
+}
+
+bool stands_out(std::optional<Duration> time, std::optional<Duration> usual) {
+  return time && usual && *time >= std::max(slow_factor * *usual, *usual + slow_margin);
+}
+
+std::string in_ms(std::optional<Duration> time) {
+  return fmt::format("{:.0f} ms", 1000 * in_seconds(time.value_or(0s)));
+}
+
+bool has_voted_for(const SeatSurvey& seat, Duration length) {
+  const ReplicaReport* voter = voter_of(seat);
+  return voter != nullptr &&
+         seconds_between(voter->first_vote.value_or(Time{}), seat.status.clock) >= in_seconds(length);
+}
+
+// What the seats' voting replicas say that they have seen of each other.
+class Testimony {
+ public:
+  explicit Testimony(const std::vector<SeatSurvey>& seats) : f_((seats.size() - 1) / 3) {
+    for (const SeatSurvey& seat : seats) {
+      const ReplicaReport* voter = voter_of(seat);
+      if (voter == nullptr) continue;
+      Observations& said = observers_[seat.status.seat] = voter->observations;
+      said.peers.resize(seats.size());
+      said.links.resize(seats.size());
+    }
+  }
+
+  const std::map<Seat, Observations>& observers() const { return observers_; }
+
+  SeatHealth about(Seat seat) const {
+    const auto sync = [&](Seat /*observer*/, const Observations& said) {
+      const std::optional<Duration> claim = said.peers[seat].sync;
+      return claim ? std::optional(bounded(*claim)) : std::nullopt;
+    };
+    const auto behind = [&](Seat /*observer*/, const Observations& said) {
+      return said.peers[seat].blocks_behind;
+    };
+    const auto silence = [&](Seat /*observer*/, const Observations& said) {
+      return said.peers[seat].silent_for;
+    };
+    return {.sync = agreed<Duration>(seat, sync),
+            .delay = std::max(delay_seen_in(seat), own_delay(seat)),
+            .blocks_behind = agreed<u64>(seat, behind),
+            .is_reached = agreed<Duration>(seat, silence) < unreached_after};
+  }
+
+  // By the others' word alone.
+  std::optional<Duration> delay_seen_in(Seat seat) const {
+    return agreed<Duration>(
+        seat, [&](Seat observer, const Observations& said) { return delay_seen(observer, said, seat); });
+  }
+
+  // The (f + 1)th shortest, so that f liars cannot make the honest seats look slow by claiming to be quick.
+  std::optional<Duration> usual(const std::vector<SeatHealth>& seats,
+                                std::optional<Duration> SeatHealth::* time) const {
+    std::vector<Duration> times;
+    for (const SeatHealth& seat : seats) {
+      if (const std::optional<Duration> one = seat.*time) times.push_back(*one);
+    }
+    if (times.size() <= f_) return std::nullopt;
+    return nth_highest(times, times.size() - f_);
+  }
+
+ private:
+  // The most that f + 1 other seats say.
+  template <class Figure>
+  std::optional<Figure> agreed(Seat seat, const auto& figure_of) const {
+    std::vector<Figure> figures;
+    for (const auto& [observer, said] : observers_) {
+      if (observer == seat) continue;
+      if (const std::optional<Figure> figure = figure_of(observer, said)) figures.push_back(*figure);
+    }
+    if (figures.size() <= f_) return std::nullopt;
+    return nth_highest(std::move(figures), f_ + 1);
+  }
+
+  std::optional<Duration> own_delay(Seat seat) const {
+    const auto found = observers_.find(seat);
+    return found != observers_.end() ? std::optional(bounded(found->second.own_delay)) : std::nullopt;
+  }
+
+  static std::optional<Duration> beyond_network(const Observations& said, std::size_t seat) {
+    const std::optional<Duration> round_trip = said.peers[seat].round_trip;
+    if (!round_trip) return std::nullopt;
+    return bounded(bounded(*round_trip) - bounded(said.links[seat].round_trip));
+  }
+
+  // To a starved replica every peer seems slow. So one whose own timers are late is not heard, and what any
+  // other sees in all of its peers is taken for its own delay. A wait for a lost packet is nobody's.
+  static std::optional<Duration> delay_seen(Seat observer, const Observations& said, Seat seat) {
+    const std::optional<Duration> seen = beyond_network(said, seat);
+    if (!seen || said.own_delay >= slow_margin || shows_loss(said.links[seat])) return std::nullopt;
+    Duration own = *seen;
+    for (std::size_t peer = 0; peer < said.peers.size(); ++peer) {
+      if (peer != observer) own = std::min(own, beyond_network(said, peer).value_or(own));
+    }
+    return *seen - own;
+  }
+
+  std::size_t f_;
+  std::map<Seat, Observations> observers_;
+};
+
+// A starved replica is also late to notice its syncs, and only the time beyond that is its disk's.
+void raise_for_times(SeatHealth& seat, std::optional<Duration> usual_sync,
+                     std::optional<Duration> usual_delay) {
+  const bool is_starved = stands_out(seat.delay, usual_delay);
+  if (is_starved) {
+    seat.alarms.push_back(
+        {"replica_starved", fmt::format("its replica takes {} to get to a message, and others take {}",
+                                        in_ms(seat.delay), in_ms(usual_delay))});
+  }
+  if (stands_out(seat.sync, usual_sync) && (!is_starved || stands_out(seat.sync, seat.delay))) {
+    seat.alarms.push_back({"disk_slow", fmt::format("its syncs take {}, and other seats' take {}",
+                                                    in_ms(seat.sync), in_ms(usual_sync))});
+  }
+  if (const u64 behind = seat.blocks_behind.value_or(0); behind > 0)
+    seat.alarms.push_back(
+        {"replica_lagging", fmt::format("its replica is at least {} blocks behind", behind)});
+}
+
+std::vector<MemberId> flooders_of(const std::vector<SeatSurvey>& seats) {
+  std::map<MemberId, std::set<Seat>> accusers;
+  for (const SeatSurvey& seat : seats) {
+    for (const EntryPoint& door : entry_points_of(seat)) {
+      if (door.report.flooders.size() > max_flooders) continue;
+      for (const MemberId member : door.report.flooders) accusers[member].insert(seat.status.seat);
+    }
+  }
+  std::vector<MemberId> flooders;
+  for (const auto& [member, by] : accusers) {
+    if (by.size() > (seats.size() - 1) / 3) flooders.push_back(member);
+  }
+  return flooders;
+}
+
+}  // namespace
+
+Diagnosis diagnose(const std::vector<SeatSurvey>& seats) {
+  const Testimony testimony(seats);
+  const LossyLinks links(testimony.observers(), seats.size());
+  const int quorum = static_cast<int>(seats.size() - (seats.size() - 1) / 3);
+  Diagnosis found{.spare_seats = -quorum, .spare_healthy_seats = -quorum};
+  for (const SeatSurvey& seat : seats) found.seats.push_back(testimony.about(seat.status.seat));
+  const std::optional<Duration> usual_sync = testimony.usual(found.seats, &SeatHealth::sync);
+  const std::optional<Duration> usual_delay = testimony.usual(found.seats, &SeatHealth::delay);
+  for (const SeatSurvey& seat : seats) {
+    SeatHealth& health = found.seats[seat.status.seat];
+    // A new replica's own figure is partly from its time as a successor, which is busy by design.
+    if (!has_voted_for(seat, std::chrono::seconds(observed_seconds)))
+      health.delay = testimony.delay_seen_in(seat.status.seat);
+    health.loss = links.loss_of(seat.status.seat);
+    if (health.is_reached) {
+      raise_for_times(health, usual_sync, usual_delay);
+      links.raise(seat.status.seat, health.alarms);
+    } else if (has_voted_for(seat, unreached_after)) {
+      // Otherwise the silence was its predecessor's, or the warden has an alarm of its own.
+      health.alarms.push_back(
+          {"replica_unreached", "its replica says that it votes, but other seats have not heard it for 5 s"});
+    }
+    if (!health.is_reached || voter_of(seat) == nullptr) continue;
+    ++found.spare_seats;
+    if (health.alarms.empty()) ++found.spare_healthy_seats;
+  }
+  // While the cluster itself is slow, a member may be throttled for no fault of its own.
+  if (found.spare_healthy_seats >= 0 && usual_sync < sync_that_throttles_all)
+    found.flooders = flooders_of(seats);
+  return found;
+}
+
+void add_alarms(const Diagnosis& diagnosis, std::vector<SeatSurvey>& seats) {
+  for (SeatSurvey& seat : seats)
+    std::ranges::copy(diagnosis.seats[seat.status.seat].alarms, std::back_inserter(seat.status.alarms));
+}
+
+Alarm alarm_for_flooder(MemberId member) {
+  return Alarm{"member_flooding",
+               fmt::format("member {} keeps sending more than its quota, and is throttled", member)};
+}
+
+}  // namespace keelhold

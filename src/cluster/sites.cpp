@@ -1,0 +1,82 @@
+#include "cluster/sites.hpp"
+
+#include <fmt/ranges.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <map>
+
+#include "base/text.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t longest_name = 40;
+
+int faults_of(const std::vector<SeatPlan>& seats) {
+  return static_cast<int>(seats.size() - 1) / 3;
+}
+
+std::string consequence_of(const SiteLoss& loss) {
+  if (loss.spare_seats > 0)
+    return fmt::format("payments go on, even if {} more of the seats are down or hostile", loss.spare_seats);
+  if (loss.spare_seats == 0) return "payments go on, while no other seat is down or hostile";
+  return fmt::format(
+      "payments STOP until it is back. If its disks are gone, {}",
+      loss.keeps_every_transfer ? "the operators must run `recover`" : "saved transfers may be LOST");
+}
+
+}  // namespace
+
+Expected<> check_sites(const std::vector<SeatPlan>& seats) {
+  // The operators read these names in what they sign.
+  const auto is_plain = [](u8 letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.' || letter == ' ';
+  };
+  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+    const std::string& site = seats[seat].site;
+    if (site.empty() != seats.front().site.empty())
+      return failure("seat {} names no site: name one for every seat, or for none", site.empty() ? seat : 0);
+    if (site.size() > longest_name || !std::ranges::all_of(site, is_plain)) {
+      return failure(
+          "seat {}: a site's name has at most {} ASCII letters, digits, spaces, dots, dashes and underscores",
+          seat, longest_name);
+    }
+    for (const SeatPlan& earlier : std::span(seats).first(seat)) {
+      if (earlier.site != site && boost::iequals(trimmed(earlier.site), trimmed(site)))
+        return failure(R"("{}" and "{}" would count as two sites: spell them alike)", earlier.site, site);
+    }
+  }
+  return {};
+}
+
+std::vector<SiteLoss> site_losses(const std::vector<SeatPlan>& seats) {
+  std::map<std::string, std::vector<Seat>> sites;
+  for (std::size_t seat = 0; seat < seats.size(); ++seat)
+    sites[seats[seat].site].push_back(static_cast<Seat>(seat));
+  sites.erase("");
+  std::vector<SiteLoss> losses;
+  for (const auto& [site, there] : sites) {
+    const auto lost = static_cast<int>(there.size());
+    losses.push_back({site, there, faults_of(seats) - lost, lost <= 2 * faults_of(seats)});
+  }
+  std::ranges::sort(losses, {}, [](const SiteLoss& loss) { return std::tie(loss.spare_seats, loss.site); });
+  return losses;
+}
+
+std::vector<std::string> describe_sites(const std::vector<SeatPlan>& seats) {
+  const std::vector<SiteLoss> losses = site_losses(seats);
+  if (losses.empty())
+    return {"The plan names no sites. Give each seat a `site` to learn which losses it withstands."};
+  std::vector<std::string> lines;
+  lines.reserve(losses.size() + 1);
+  for (const SiteLoss& loss : losses)
+    lines.push_back(fmt::format("Without {} (seats {}), {}.", loss.site, loss.seats, consequence_of(loss)));
+  if (losses.front().spare_seats < 0) {
+    lines.push_back(fmt::format(
+        "To withstand the loss of any site, use four or more, with at most {} of the seats in each.",
+        faults_of(seats)));
+  }
+  return lines;
+}
+
+}  // namespace keelhold

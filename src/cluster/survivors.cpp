@@ -1,0 +1,389 @@
+#include "cluster/survivors.hpp"
+
+#include <fstream>
+
+#include "cluster/data_folders.hpp"
+#include "cluster/plan.hpp"
+#include "cluster/provision.hpp"
+#include "disaster/passed_over.hpp"
+#include "host/config.hpp"
+#include "host/open_store.hpp"
+#include "os/disk_files.hpp"
+#include "storage/fork_notice.hpp"
+#include "vault/shell/bucket_config.hpp"
+#include "warden/shell/office.hpp"
+#include "witness/shell/run.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int deepest_disk = 4;
+constexpr std::size_t most_folders = 512;  // under one directory that the operators name
+
+struct OpenDisks {
+  std::vector<std::unique_ptr<Files>> files;
+  std::vector<std::shared_ptr<StoreReader>> stores;
+  std::vector<SurvivingDisk> disks;
+  std::set<fs::path> folders;  // a witness that was read twice would count twice
+  std::size_t limit = 0;
+};
+
+// Links are not followed, so that one seat's disk cannot pass another's off as its own.
+Expected<> open_disks_under(Seat seat, const fs::path& folder, int depth, OpenDisks& open) {
+  if (open.disks.size() >= open.limit) {
+    return failure("seat {0} has too many folders: name its disks one by one, or add --ignore-seat {0}",
+                   seat);
+  }
+  if (!open.folders.insert(fs::weakly_canonical(folder)).second) return {};
+  auto files = open_disk_files(folder);
+  KEELHOLD_TRY(files);
+  open.disks.push_back({seat, open.files.emplace_back(std::move(*files)).get()});
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (depth < deepest_disk && !entry.is_symlink() && entry.is_directory())
+      KEELHOLD_TRY(open_disks_under(seat, entry.path(), depth + 1, open));
+  }
+  return {};
+}
+
+Expected<> open_store(Seat seat, const fs::path& folder, OpenDisks& open) {
+  const auto reader = open_existing_store(folder);
+  if (!reader) return in_context("--store", reader.error());
+  open.disks.push_back({seat, nullptr, Role::vault, open.stores.emplace_back(*reader).get()});
+  return {};
+}
+
+bool lies_within(const fs::path& folder, const fs::path& outer) {
+  const auto text = [](const fs::path& path) {
+    return (fs::weakly_canonical(fs::absolute(path)) / "").native();
+  };
+  return text(folder).starts_with(text(outer));
+}
+
+// Whether open_disks_under() gets from `top` to `folder`, which is canonical.
+bool is_searched_from(const fs::path& top, const fs::path& folder) {
+  std::error_code error;
+  const fs::path below = folder.lexically_relative(fs::canonical(top, error));
+  return !error && *below.begin() != ".." && std::distance(below.begin(), below.end()) <= deepest_disk;
+}
+
+Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
+  if (survivors.directories.empty())
+    return failure("there are no disks to recover from: name them with --survivor SEAT=DIR");
+  if (survivors.trusted && !survivors.directories.contains(*survivors.trusted)) {
+    return failure("--trust-seat: seat {} is not among the survivors", *survivors.trusted);
+  }
+  for (const Seat seat : survivors.accepted_locks) {
+    if (!survivors.directories.contains(seat))
+      return failure("--accept-locks: seat {} is not among the survivors", seat);
+  }
+  for (const auto& [seat, directory] : survivors.directories) {
+    const fs::path& folder = directory.path;
+    if (seat >= cluster.seats())
+      return failure("--survivor: there is no seat {}: they are 0 to {}", seat, cluster.seats() - 1);
+    if (!fs::is_directory(folder) && !(directory.role == Role::vault && is_bucket_file(folder)))
+      return failure("--survivor: {} is not a directory", folder.string());
+    for (const auto& [other, outer] : survivors.directories) {
+      const bool is_within = (fs::weakly_canonical(folder) / "")
+                                 .native()
+                                 .starts_with((fs::weakly_canonical(outer.path) / "").native());
+      if (other != seat && is_within)
+        return failure("--survivor: {} is given for both seat {} and seat {}", folder.string(), seat, other);
+      // It would be read in both roles, and a store would count as a replica's after all.
+      if (outer.role != directory.role && is_within) {
+        return failure("{} is given as both a replica's disks and a store: name them apart", folder.string());
+      }
+    }
+  }
+  return {};
+}
+
+Expected<OpenDisks> open_disks(const Survivors& survivors) {
+  OpenDisks open;
+  for (const auto& [seat, directory] : survivors.directories) {
+    open.limit = open.disks.size() + most_folders;
+    KEELHOLD_TRY(directory.role == Role::vault ? open_store(seat, directory.path, open)
+                                               : open_disks_under(seat, directory.path, 0, open));
+  }
+  return open;
+}
+
+// Whether the cluster was recovered, and has never run from this directory. A warden renames its key before
+// it does anything else, and an agent takes its lock. But it may have run from a copy, as one on many
+// machines always does.
+bool is_unstarted(const Cluster& cluster, const ClusterDirectory& directory) {
+  if (!cluster.genesis().descent) return false;
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    const auto key = load_key(directory.warden_home(seat) / unused_key_name);
+    if (!key || key->public_key() != cluster.genesis().seats[seat].warden) return false;
+  }
+  if (const auto plan = load_plan(directory.plan()); !plan || !plan->one_machine) return false;
+  std::error_code none;
+  return std::ranges::none_of(fs::directory_iterator(directory.hosts(), none),
+                              [](const fs::path& home) { return fs::exists(home / "lock"); });
+}
+
+// Whether all of the directory's own disks are there, and hold only what the recovery put on them.
+bool has_fresh_disks(const Cluster& cluster, const ClusterDirectory& directory) {
+  const auto open = survivors_in(directory).and_then(open_disks);
+  if (!open) return false;
+  const auto remains = read_remains(cluster, open->disks);
+  const auto is_later = [&genesis = cluster.genesis()](const Remains::HeldSegments& held) {
+    return held.range.end > genesis.descent->journal_size >> genesis.segment_bits;
+  };
+  return remains && remains->flaws.empty() && blank_logs(*remains).size() == cluster.seats() &&
+         std::ranges::none_of(remains->segments, is_later);
+}
+
+// The seat and the role for which survivors_in() reads the host with that name.
+std::optional<std::pair<Seat, Role>> owner_of(const Cluster& cluster, std::string_view host) {
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    for (const Role role : {Role::replica, Role::vault}) {
+      if (host.starts_with(fmt::format("seat{}-{}", seat, name_of(role)))) return std::pair(seat, role);
+    }
+  }
+  return std::nullopt;
+}
+
+// Whichever disks are named: a backup's witnesses are only older, and the true ones show a backup for what it
+// is. The exception is a trusted disk that shows a fork, since its witnesses have gone on with the other
+// side.
+Expected<> open_own_witnesses(const Cluster& cluster, const ClusterDirectory& directory,
+                              const Survivors& survivors, OpenDisks& open) {
+  const bool trusts_a_fork = std::ranges::any_of(open.disks, [&](const SurvivingDisk& disk) {
+    return disk.seat == survivors.trusted && disk.role == Role::replica && disk.files->open(fork_notice_name);
+  });
+  std::error_code none;
+  for (const fs::path& home : fs::directory_iterator(directory.hosts(), none)) {
+    const auto owner = owner_of(cluster, home.filename().native());
+    if (!owner || !survivors.directories.contains(owner->first) ||
+        (trusts_a_fork && owner->first == survivors.trusted) ||
+        !fs::is_directory(witness_directory(home), none))
+      continue;
+    open.limit = open.disks.size() + most_folders;
+    KEELHOLD_TRY(open_disks_under(owner->first, witness_directory(home), deepest_disk, open));
+  }
+  return {};
+}
+
+// A recovery in place replaces these disks, and a copy of the directory has them under another name.
+std::optional<fs::path> among_hosts(const Cluster& cluster, const ClusterDirectory& directory,
+                                    const fs::path& folder) {
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    if (lies_within(folder, directory.store(seat)))
+      return directory.store(seat).lexically_relative(directory.root());
+  }
+  const fs::path path = fs::weakly_canonical(fs::absolute(folder)).lexically_relative(directory.hosts());
+  // Only what has_fresh_disks() reads. Rescued disks may have been put anywhere else in there.
+  if (path.empty() || !owner_of(cluster, path.begin()->string())) return std::nullopt;
+  const auto below = std::next(path.begin());
+  if (below != path.end() && !below->empty()) return *below == "disks" ? std::optional(path) : std::nullopt;
+  std::error_code none;
+  const bool has_more = std::ranges::any_of(fs::directory_iterator(folder, none), [](const fs::path& entry) {
+    return entry.filename() != "disks" && fs::is_directory(entry);
+  });
+  return has_more ? std::nullopt : std::optional(path);
+}
+
+// Each file's name, size and first bytes, which in a log name its cluster. Other disks may later be mounted
+// in the same place.
+void describe_files(const fs::path& folder, std::multiset<std::string>& lines) {
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied, error);
+       !error && entry != fs::end(entry); entry.increment(error)) {
+    if (entry.depth() >= deepest_disk) entry.disable_recursion_pending();
+    std::error_code ignored;
+    if (!fs::is_regular_file(entry->symlink_status(ignored))) continue;
+    std::string head(4 * kib, '\0');
+    std::ifstream(entry->path(), std::ios::binary).read(head.data(), std::ssize(head));
+    lines.insert(fmt::format("{} {} {}", entry->path().string(), entry->file_size(ignored),
+                             to_hex(sha256({bytes_of(head)}))));
+  }
+}
+
+// Tells one set of survivors from another, in whatever order they are named.
+Bytes fingerprint(const Cluster& cluster, const ClusterDirectory& directory, const Survivors& survivors) {
+  std::multiset<std::string> lines;
+  for (const auto& [seat, given] : survivors.directories) {
+    const auto own = among_hosts(cluster, directory, given.path);
+    const fs::path path = own.value_or(fs::weakly_canonical(fs::absolute(given.path))) / "";
+    lines.insert(fmt::format("{} {} {}", seat, name_of(given.role), path.string()));
+    if (!own) describe_files(path, lines);
+  }
+  std::string text;
+  for (const std::string& line : lines) text += line + '\n';
+  return encode(sha256({bytes_of(text)}));
+}
+
+// Holds the fingerprint of what a recovery in place was given.
+fs::path fingerprint_file(const ClusterDirectory& directory) {
+  return directory.recovered() / "survivors";
+}
+
+// Named disks take the place of the directory's own, which may be a backup's and then must not count as
+// survivors. Only the operators know which they are, so nothing on them is given up until they have said.
+Expected<> check_none_passed_over(const Cluster& cluster, const ClusterDirectory& lost,
+                                  const Survivors& survivors, const OpenDisks& open) {
+  auto own = survivors_in(lost);
+  KEELHOLD_TRY(own);
+  std::erase_if(own->directories, [&](const auto& host) {
+    const auto has_it = [&](const auto& given) {
+      return given.first == host.first && given.second.role == host.second.role &&
+             lies_within(host.second.path, given.second.path);
+    };
+    return survivors.ignored.contains(host.first) || std::ranges::any_of(survivors.directories, has_it);
+  });
+  if (own->directories.empty()) return {};
+  const auto named = read_remains(cluster, open.disks);
+  KEELHOLD_TRY(named);
+  ChosenDisks chosen(cluster, *named, survivors.trusted,
+                     {survivors.accepted_locks, survivors.leave_out_unconfirmed});
+  std::set<std::string> flags;
+  for (const auto& [seat, host] : own->directories) {
+    const auto disks = open_disks({.directories = {{seat, host}}});
+    const auto remains =
+        disks.and_then([&](const OpenDisks& its) { return read_remains(cluster, its.disks); });
+    if (!remains) {
+      return failure(
+          "{} is not named, and may hold more. Move its host out of {}, and name those of its disks that "
+          "count ({})",
+          host.path.string(), lost.hosts().string(), remains.error().message);
+    }
+    if (chosen.lack_part_of(seat, *remains)) {
+      flags.insert(fmt::format(" --{} {}={}", host.role == Role::vault ? "store" : "survivor", seat,
+                               host.path.string()));
+    }
+  }
+  if (flags.empty()) return {};
+  std::string list;
+  for (const std::string& flag : flags) list += flag;
+  return failure(
+      "only the disks that you name are used, and others in {} hold blocks or segments that those lack. If "
+      "they are a backup's, or you mean to give them up, move their hosts or stores out of there. If they "
+      "are as the "
+      "cluster left them when it stopped, add{}",
+      lost.root().string(), list);
+}
+
+}  // namespace
+
+Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
+                           const SegmentSink& sink) {
+  KEELHOLD_TRY(check_survivors(cluster, survivors));
+  auto keys = load_gateway_keys(cluster, lost);
+  KEELHOLD_TRY(keys);
+  auto open = open_disks(survivors);
+  KEELHOLD_TRY(open);
+  KEELHOLD_TRY(check_none_passed_over(cluster, lost, survivors, *open));
+  KEELHOLD_TRY(open_own_witnesses(cluster, lost, survivors, *open));
+  if (survivors.trusted && is_unstarted(cluster, lost)) {
+    // Segments do not name their cluster, so those beside an earlier cluster's log may be that one's.
+    const auto remains = read_remains(cluster, open->disks);
+    KEELHOLD_TRY(remains);
+    const Seat seat = *survivors.trusted;
+    if (remains->flaws.contains({seat, LogFlaw::Kind::foreign}) && !remains->survivors.contains(seat)) {
+      return failure(
+          "seat {} has only another cluster's logs, so its segments may be that cluster's too. If this "
+          "cluster "
+          "has served, leave those disks out. To recover the earlier one anew, give its lost-* directory as "
+          "--dir, "
+          "with --into",
+          seat);
+    }
+  }
+  // A recovery leaves a directory that can be copied before it starts. Otherwise, up to f count as old disks.
+  const std::size_t most_blank_logs = cluster.genesis().descent ? 0 : cluster.f();
+  const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
+  return salvage(cluster,
+                 {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks,
+                  most_blank_logs, survivors.keep_stores},
+                 sink);
+}
+
+Expected<> note_survivors(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
+                          const ClusterDirectory& recovered) {
+  return store_file(fingerprint_file(recovered), fingerprint(cluster, lost, survivors), Readers::owner);
+}
+
+Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
+  Survivors survivors;
+  std::error_code none;
+  const auto add = [&](Seat seat, const fs::path& folder, Role role) {
+    // One that cannot be looked at is not absent, but --ignore-seat must get past it.
+    std::error_code error;
+    const fs::file_type type = fs::status(folder, error).type();
+    const auto is_same = [&](const auto& known) { return fs::equivalent(known.second.path, folder, error); };
+    if (role == Role::vault && std::ranges::any_of(survivors.directories, is_same)) return;
+    if (type == fs::file_type::directory || type == fs::file_type::none ||
+        (type == fs::file_type::regular && is_bucket_file(folder)))
+      survivors.directories.emplace(
+          seat, Survivors::Directory{role == Role::vault ? folder.lexically_normal() : folder, role});
+  };
+  for (const fs::directory_entry& home : fs::directory_iterator(directory.hosts(), none)) {
+    const auto owner = owner_of(*cluster, home.path().filename().native());
+    // Only the agent can write this file, so a name that it contradicts says nothing.
+    const auto config = load_agent_config(home.path() / "agent.toml");
+    if (config && owner != std::pair(config->seat, config->role)) continue;
+    if (owner && owner->second == Role::replica) add(owner->first, home.path() / "disks", Role::replica);
+    if (config && config->role == Role::vault) add(config->seat, config->store, Role::vault);
+  }
+  for (Seat seat = 0; seat < cluster->seats(); ++seat) add(seat, directory.store(seat), Role::vault);
+  return survivors;
+}
+
+Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Survivors& named) {
+  auto all = survivors_in(directory);
+  KEELHOLD_TRY(all);
+  std::vector<fs::path> roots;
+  std::vector<fs::path> left_out;
+  std::error_code none;
+  for (const auto& [seat, own] : all->directories) {
+    if (named.ignored.contains(seat) && own.role == Role::replica) left_out.push_back(own.path.parent_path());
+  }
+  for (const fs::path& home : fs::directory_iterator(directory.hosts(), none)) roots.push_back(home);
+  for (const auto& [seat, given] : named.directories) {
+    if (given.role == Role::vault) continue;
+    (named.ignored.contains(seat) ? left_out : roots).push_back(given.path);
+    all->directories.emplace(seat, given);
+  }
+  const auto is_left_out = [&](const fs::path& folder) {
+    if (folder.filename() == before_upgrade_name) return true;
+    return std::ranges::any_of(left_out, [&](const fs::path& outer) { return lies_within(folder, outer); });
+  };
+  for (const fs::path& root : roots) {
+    const auto folders = data_folders_under(root, is_left_out);
+    if (!folders) {
+      return failure("{}: mend that or move it away, or leave its seat out with --ignore-seat",
+                     folders.error().message);
+    }
+    for (const fs::path& folder : *folders) {
+      const auto reaches_it = [&](const auto& given) { return is_searched_from(given.second.path, folder); };
+      if (std::ranges::any_of(all->directories, reaches_it)) continue;
+      return failure(
+          "{} is a disk that {} leads to, and its name does not say whose: name it with --survivor, "
+          "beside every other surviving disk. If it is a backup's, or you mean to give it up, move it out of "
+          "there",
+          folder.string(), root.string());
+    }
+  }
+  return {};
+}
+
+// Other survivors than the first run's may be all that is left of a life that this directory knows nothing
+// of, whatever they seem to hold. So they are never answered with that run's findings.
+bool is_recovered_and_unused(const ClusterDirectory& directory, const Survivors& survivors) {
+  const auto cluster = load_cluster(directory.genesis());
+  if (!cluster || !is_unstarted(*cluster, directory)) return false;
+  if (!has_fresh_disks(*cluster, directory)) return false;
+  const auto is_own = [&](const auto& given) {
+    return among_hosts(*cluster, directory, given.second.path).has_value();
+  };
+  if (std::ranges::all_of(survivors.directories, is_own)) return true;
+  const auto first = load_file(fingerprint_file(directory), kib);
+  return first && *first == fingerprint(*cluster, directory, survivors);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,44 @@
+#pragma once
+
+// Finds and opens the disks that have outlasted a cluster.
+
+#include <set>
+
+#include "cluster/directory.hpp"
+#include "disaster/salvage.hpp"
+
+namespace keelhold {
+
+struct Survivors {
+  // Is searched for disks.
+  struct Directory {
+    std::filesystem::path path;
+    Role role = Role::replica;  // as for a SurvivingDisk
+  };
+
+  std::multimap<Seat, Directory> directories;
+  std::set<Seat> ignored;  // left out on purpose, so they have no directories
+  std::optional<Seat> trusted;
+  bool accept_damage = false;
+  std::set<Seat> accepted_locks;  // these two are as in LockChoices
+  bool leave_out_unconfirmed = false;
+  bool keep_stores = false;  // as in SalvageOrders
+};
+
+// The hosts' homes that are in the directory.
+Expected<Survivors> survivors_in(const ClusterDirectory& directory);
+// Fails if some disk under the directory's hosts, or under one of `named`, is found from neither: its host
+// was added under another name, or it lies behind a link or too deep. `named` still has its ignored seats'
+// disks.
+Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Survivors& named);
+
+Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
+                           const SegmentSink& sink);
+
+// Records what a recovery in place was given, for is_recovered_and_unused().
+Expected<> note_survivors(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
+                          const ClusterDirectory& recovered);
+// Then there is nothing to recover, and a second recovery would only hide what the first one gave up.
+bool is_recovered_and_unused(const ClusterDirectory& directory, const Survivors& survivors);
+
+}  // namespace keelhold

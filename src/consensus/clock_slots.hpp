@@ -1,0 +1,52 @@
+#pragma once
+
+// Under load the cluster works in slots of the clock. Every door cuts one batch when a slot begins, every
+// replica syncs and lists that slot's batches together, and the leader makes one block of them. Nothing ticks
+// while there is nothing to order. Clocks that differ cost up to a slot, and nothing else rests on them.
+// The same goes for seats that differ on the length of a slot, since each long one begins with a short one.
+
+#include "protocol/genesis.hpp"
+
+namespace keelhold {
+
+class ClockSlots {
+ public:
+  // `delay` is a DelayGauge's. From long_delay() on, slots are twice as long.
+  explicit ClockSlots(const Cluster& cluster, Duration delay = {});
+
+  // A block takes two syncs in a row. If they outlast a slot, each queues behind another block's, and half as
+  // many blocks are quicker. Between distant sites they save more work than they add to the wait.
+  static Duration long_delay(const Cluster& cluster);
+
+  Duration length() const { return length_; }
+  // 1 or 2.
+  std::size_t short_slots() const { return short_slots_; }
+  // An honest leader never proposes two blocks closer together than this.
+  Duration min_block_gap() const { return length_ / 2; }
+
+  Time start_of(Time time) const { return time - time.time_since_epoch() % length_; }
+  Time next_after(Time time) const { return start_of(time) + length_; }
+
+ private:
+  u8 short_slots_;
+  Duration length_;
+};
+
+// Tells a lane that is busy in nearly every slot from one that carries lone requests. The first keeps to the
+// slots, and is waited for. The second waits for nothing. A long slot is busy only with two requests, so that
+// it takes the same load to be steady in either.
+class LaneRhythm {
+ public:
+  void on_batch(const ClockSlots& slots, Time now, std::size_t requests);
+  bool is_steady(const ClockSlots& slots, Time now) const;
+  Time last_batch_at() const { return last_batch_at_; }
+
+ private:
+  u16 history_at(const ClockSlots& slots, Time now) const;
+
+  Time last_batch_at_;
+  std::size_t requests_ = 0;  // in the last batch's slot
+  u16 history_ = 0;           // a bit for each slot that was busy; the lowest is the last batch's
+};
+
+}  // namespace keelhold

@@ -1,0 +1,64 @@
+#include "disaster/stored_state.hpp"
+
+#include "history/stored_checkpoint.hpp"
+#include "history/stored_history.hpp"
+
+namespace keelhold {
+namespace {
+
+SegmentNumber first_lacking_segment(const Remains& remains) {
+  std::multimap<SegmentNumber, SegmentNumber> runs;
+  for (const auto& [range, disk] : remains.segments) runs.emplace(range.first, range.end);
+  SegmentNumber lacking = 0;
+  for (const auto& [first, end] : runs) {
+    if (first <= lacking) lacking = std::max(lacking, end);
+  }
+  return lacking;
+}
+
+bool has_pages(const OpenPages& pages, StoreReader& store) {
+  StoredHistory history(pages.shape(), store);
+  return std::ranges::all_of(pages.nodes(), [&](const TreeNode& node) {
+    return history.descend(node, {0, pages.shape().end_segment(node.id) - 1})
+        .and_then([&](const TreeNode& last) { return history.roots(last); })
+        .has_value();
+  });
+}
+
+}  // namespace
+
+Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat) {
+  std::multimap<u64, StoreReader*, std::greater<>> slots;
+  for (const SurvivingDisk& disk : remains.object_holders) {
+    if (disk.seat != seat || disk.store == nullptr) continue;
+    const auto listed = checkpoint_slots(*disk.store);
+    KEELHOLD_TRY(listed);
+    for (const u64 slot : *listed) slots.emplace(slot, disk.store);
+  }
+  const SegmentNumber lacking = first_lacking_segment(remains);
+  u64 passed_over = 0;
+  for (const auto& [slot, store] : slots) {
+    const auto checkpoints = checkpoints_of_slot(cluster, slot, *store);
+    KEELHOLD_TRY(checkpoints);
+    for (const StoredCheckpoint& checkpoint : *checkpoints) {
+      auto state = read_checkpoint(checkpoint, *store).and_then([&](const Snapshot& pages) {
+        return StateMachine::restore(cluster, pages);
+      });
+      if (is_unreadable(state)) return tl::unexpected(state.error());
+      if (state && state->ledger().journal().sealed() <= lacking) {
+        const bool has_its_pages = has_pages(state->ledger().journal().pages(), *store);
+        return StoredState{std::move(*state), passed_over, has_its_pages};
+      }
+      ++passed_over;
+    }
+  }
+  return StoredState{{}, passed_over};
+}
+
+bool has_stored_checkpoint(const Remains& remains) {
+  return std::ranges::any_of(remains.object_holders, [](const SurvivingDisk& disk) {
+    return disk.store != nullptr && !checkpoint_slots(*disk.store).value_or(std::vector<u64>()).empty();
+  });
+}
+
+}  // namespace keelhold

@@ -1,0 +1,78 @@
+// The endpoints that read an account.
+
+#include "client/text_forms.hpp"
+#include "gateway/endpoints.hpp"
+#include "gateway/entry_json.hpp"
+#include "gateway/requests.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t cursor_tag_bytes = 8;
+
+// The tag keeps a cursor to its account. Any gateway must take it, so it is salted with the cluster's id
+// alone.
+std::string cursor_for(const Digest& salt, AccountId account, Position position) {
+  const Digest tag = sha256({salt, encode(account), encode(position)});
+  return fmt::format("{}-{}", position, to_hex(ByteView(tag).first(cursor_tag_bytes)));
+}
+
+void read_account(const Exchange& exchange, std::size_t lines, Position from,
+                  void (*add_rest)(JsonObject&, const Exchange&, const AccountReply&)) {
+  const AccountId account = exchange.name.number;
+  const auto tell = [=](const ReadReply<AccountReply>& reply) {
+    if (!reply) return exchange.respond(exchange.backend.failed(reply.error()));
+    if (reply->verdict == Verdict::invalid)
+      return exchange.respond(
+          refusal({problems::not_found, fmt::format("There is no account {}.", account)}));
+    if (reply->verdict != Verdict::ok) {
+      return exchange.respond(
+          refusal({problems::forbidden,
+                   fmt::format("Account {} is another institution's: ask its gateway.", account)}));
+    }
+    JsonObject body = new_json_object();
+    add_number(body, "account", account);
+    add_number(body, "balance", reply->balance);
+    add_number(body, "position", reply->position);
+    add_rest(body, exchange, *reply);
+    exchange.respond(json_response(body));
+  };
+  exchange.backend.gateway.statement(account, lines, exchange.deadline, tell, from);
+}
+
+void add_availability(JsonObject& body, const Exchange& /*exchange*/, const AccountReply& reply) {
+  add_number(body, "reserved", reply.reserved);
+  add_number(body, "available", reply.balance - reply.reserved);
+  body.emplace("state", to_string(reply.state));
+}
+
+void add_lines(JsonObject& body, const Exchange& exchange, const AccountReply& reply) {
+  constexpr std::size_t usual_fields = 10;
+  JsonArray& lines = body["transfers"].emplace_array();
+  for (const auto& [position, entry] : reply.lines)
+    add_statement_line(append_object(lines, usual_fields), position, entry);
+  if (reply.has_older())
+    body.emplace("next_cursor", cursor_for(exchange.backend.cluster.id(), exchange.name.number, reply.older));
+}
+
+}  // namespace
+
+void get_balance(const HttpRequest& /*request*/, Exchange exchange) {
+  read_account(exchange, 0, no_position, add_availability);
+}
+
+void get_statement(const HttpRequest& request, Exchange exchange) {
+  const auto page = read_statement_page(request);
+  if (!page) return exchange.respond(refusal(page.error()));
+  Position from = no_position;
+  if (const auto& cursor = page->cursor) {
+    from = parse_whole_number(cursor->substr(0, cursor->find('-'))).value_or(0);
+    if (*cursor != cursor_for(exchange.backend.cluster.id(), exchange.name.number, from) &&
+        *cursor != cursor_for(exchange.backend.old_cursor_secret, exchange.name.number, from))
+      return exchange.respond(
+          refusal({problems::bad_parameter, "Give as `cursor` a `next_cursor` of this account."}));
+  }
+  read_account(exchange, page->limit, from, add_lines);
+}
+
+}  // namespace keelhold

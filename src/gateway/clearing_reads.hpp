@@ -1,0 +1,17 @@
+#pragma once
+
+// Reads of several steps, which the HTTP gateway and the commands share. Each `done` runs as Gateway's do.
+
+#include "client/core/gateway.hpp"
+
+namespace keelhold {
+
+// With the member's totals, also if the window is closed. It is `not_found` if the window has not begun, or
+// ended before the member joined.
+void read_window(Gateway& gateway, WindowNumber window, Time deadline, OnRead<WindowReading> done);
+
+// Fills in the accounts, and what the ledger takes on trust, from the proved entry at `details.original`. It
+// is `not_found` unless that is a settled transfer or capture to this member.
+void complete_return(Gateway& gateway, ReturnPayment payment, Time deadline, OnRead<ReturnPayment> done);
+
+}  // namespace keelhold

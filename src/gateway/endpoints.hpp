@@ -1,0 +1,53 @@
+#pragma once
+
+// One function for each path of clients/openapi.yaml. service.cpp routes requests to them, on the gateway's
+// thread. Each calls `respond` exactly once.
+
+#include "gateway/books.hpp"
+#include "gateway/service_counts.hpp"
+
+namespace keelhold {
+
+// What all endpoints share. It outlives every request.
+struct Backend {
+  Runtime& runtime;
+  Gateway& gateway;
+  Books& books;
+  const Cluster& cluster;
+  Digest old_cursor_secret{};  // with which this gateway tagged statements' cursors in format 1
+  std::function<Time()> certificate_expiry = [] { return never; };
+  ServiceCounts traffic;
+
+  HttpResponse failed(ReadError error) const { return refusal(problem_of(error, gateway.trouble())); }
+};
+
+// One request. Only the HttpRequest itself is gone once the endpoint has returned.
+struct Exchange {
+  Backend& backend;
+  TransferName name;           // the number or id in the path. Only an id may have a `check`
+  std::optional<BookId> book;  // as named, or the default. A path about keys or ids always has one
+  Time deadline;
+  Respond respond;
+};
+
+using Endpoint = void(const HttpRequest& request, Exchange exchange);
+
+// calls.cpp
+Endpoint post_transfer, post_batch, post_cancellation, post_capture, post_void, post_return, post_accounts,
+    post_account_state;
+// look_ups.cpp
+Endpoint get_transfer, get_receipt;
+// events.cpp
+Endpoint get_events, get_entry, get_entry_receipt;
+// accounts.cpp
+Endpoint get_balance, get_statement;
+// member.cpp
+Endpoint get_member, get_window;
+// monitoring.cpp
+Endpoint get_health, get_metrics;
+
+inline HttpResponse receipt_response(const Receipt& receipt) {
+  return {200, "text/plain", to_text(receipt) + '\n'};
+}
+
+}  // namespace keelhold

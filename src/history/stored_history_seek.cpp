@@ -1,0 +1,106 @@
+// How StoredHistory finds the entries that a look-up asks for.
+
+#include "history/entries.hpp"
+#include "history/stored_history.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+
+std::optional<StoredHistory::OpenChunk> StoredHistory::chunk_at(const Cover& cover, Position position,
+                                                                Findings& findings) {
+  const SegmentNumber segment = position >> shape_.segment_bits();
+  const auto top = std::ranges::upper_bound(
+      cover, segment, {}, [&](const auto& one) { return shape_.end_segment(one->node.id); });
+  if (top == cover.end() || shape_.first_segment((*top)->node.id) > segment) return std::nullopt;
+  if (findings.effort++ == store_.chunks_per_look_up()) return std::nullopt;
+  auto chunk = open_chunk((*top)->node, Order::first_copy_first, [&](const ObjectReader& object) {
+    const unsigned level = object.copy().name.id.node.level;
+    return level == 0 ? (position >> shape_.fan_bits()) % shape_.chunks()
+                      : shape_.index_in_parent(shape_.over(segment, level - 1));
+  });
+  if (chunk) return std::move(*chunk);
+  findings.flaw = chunk.error();
+  return std::nullopt;
+}
+
+std::optional<StoredHistory::OpenChunk> StoredHistory::chunk_with(const Cover& cover, Stream stream,
+                                                                  u64 number, Findings& findings) {
+  const auto choose = [&](const ObjectReader& object) { return object.child_with(stream, number); };
+  const auto is_it = [&](ByteView entry) { return takes_number(entry, stream, number); };
+  for (const auto& top : cover) {
+    if (find_row(top->summary.rows, stream, number) == nullptr) continue;
+    // False rows show only further down, so the whole search is made again.
+    for (const Order order : {Order::first_copy_first, Order::current_copy_first}) {
+      if (findings.effort++ == store_.chunks_per_look_up()) return std::nullopt;
+      auto chunk = open_chunk(top->node, order, choose);
+      if (!chunk) {
+        findings.flaw = chunk.error();
+        if (chunk.error().kind == Flaw::Kind::unreadable) return std::nullopt;
+      } else if (std::ranges::any_of(chunk->entries, is_it)) {
+        findings.flaw.reset();
+        return std::move(*chunk);
+      } else {
+        findings.flaw = {
+            Flaw::Kind::damaged, {0, chunk->first >> shape_.segment_bits()}, "its rows are wrong"};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+StoredHistory::Findings StoredHistory::follow(const Cover& cover, Position start, u32 max_count,
+                                              const std::function<Position(const FoundEntry&)>& next_after) {
+  const std::size_t count = std::min<std::size_t>(max_count, limits::entries_per_query);
+  Findings findings;
+  std::optional<OpenChunk> chunk;
+  for (Position next = start; next != no_position && findings.entries.size() < count;) {
+    if (!chunk || next - next % shape_.fan_out() != chunk->first) chunk = chunk_at(cover, next, findings);
+    if (!chunk) break;
+    next = next_after(findings.entries.emplace_back(chunk->entry(next - chunk->first)));
+  }
+  return findings;
+}
+
+StoredHistory::Findings StoredHistory::seek(const Cover& cover, const ChainFrom& chain) {
+  return follow(cover, chain.start, chain.count,
+                [&](const FoundEntry& found) { return previous_of(found.entry, chain.account); });
+}
+
+StoredHistory::Findings StoredHistory::seek(const Cover& cover, const EntriesAt& run) {
+  return follow(cover, run.start, run.count, [](const FoundEntry& found) { return found.position + 1; });
+}
+
+// A stream's numbers have no gaps. So while chunks hold few of them, a slow store is asked for the chunks of
+// the next several at once.
+StoredHistory::Findings StoredHistory::seek(const Cover& cover, NumberIn wanted) {
+  const std::size_t count = std::min<std::size_t>(wanted.count, limits::entries_per_query);
+  Findings findings;
+  std::size_t width = 1;
+  for (u64 waits = 0; waits < store_.chunks_per_look_up() && findings.entries.size() < count;) {
+    std::vector<Findings> reads(std::min(width, count - findings.entries.size()));
+    std::vector<std::optional<OpenChunk>> chunks(reads.size());
+    const auto read = [&](std::size_t ahead) {
+      chunks[ahead] = chunk_with(cover, wanted.stream, wanted.number + ahead, reads[ahead]);
+    };
+    reads.size() == 1 ? read(0) : store_.overlap(reads.size(), read);
+    waits += std::ranges::max_element(reads, {}, &Findings::effort)->effort;
+    for (const Findings& one : reads) {
+      findings.effort += one.effort;
+      if (!findings.flaw) findings.flaw = one.flaw;
+    }
+    for (const std::optional<OpenChunk>& chunk : chunks) {
+      if (!chunk) return findings;
+      const std::size_t before = findings.entries.size();
+      for (u64 index = 0; index < chunk->entries.size() && findings.entries.size() < count; ++index) {
+        if (!takes_number(chunk->entries[index], wanted.stream, wanted.number)) continue;
+        findings.entries.push_back(chunk->entry(index));
+        wanted.number = number_after(chunk->entries[index], wanted.stream);
+      }
+      if (const std::size_t taken = findings.entries.size() - before; taken > 0)
+        width = 2 * taken < store_.overlap_width() ? store_.overlap_width() : 1;
+    }
+  }
+  return findings;
+}
+
+}  // namespace keelhold

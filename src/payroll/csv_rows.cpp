@@ -1,0 +1,53 @@
+#include "payroll/csv_rows.hpp"
+
+#include <csv.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/text.hpp"
+
+namespace keelhold {
+namespace {
+
+struct Reading {
+  const std::function<void(const CsvRow&)>& take;
+  CsvRow row;
+  int last_end = 0;
+};
+
+void on_cell(void* text, std::size_t size, void* context) {
+  static_cast<Reading*>(context)->row.cells.emplace_back(trimmed({static_cast<const char*>(text), size}));
+}
+
+// `end` is the character that ended the row, or -1 for the file's end.
+void on_row(int end, void* context) {
+  auto& [take, row, last_end] = *static_cast<Reading*>(context);
+  if (std::exchange(last_end, end) == '\r' && end == '\n' && row.cells.empty()) return;
+  row.has_line_end = end != -1;
+  if (std::ranges::any_of(row.cells, [](const std::string& cell) { return !cell.empty(); })) take(row);
+  row.cells.clear();
+  ++row.number;
+}
+
+}  // namespace
+
+Expected<> read_csv(std::string_view text, char separator, const std::function<void(const CsvRow&)>& take) {
+  csv_parser parser{};
+  KEELHOLD_ASSERT(csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL) == 0);
+  csv_set_delim(&parser, static_cast<unsigned char>(separator));
+  // It grows a cell's buffer by this much at a time.
+  csv_set_blk_size(&parser, std::size_t{1} << 20);
+  Reading reading{take};
+  const bool is_whole =
+      csv_parse(&parser, text.data(), text.size(), on_cell, on_row, &reading) == text.size() &&
+      csv_fini(&parser, on_cell, on_row, &reading) == 0;
+  csv_free(&parser);
+  if (is_whole) return {};
+  return failure(
+      "row {} has a quotation mark that is misplaced or never closed. Put its whole cell in quotation marks, "
+      "and double any within it",
+      reading.row.number);
+}
+
+}  // namespace keelhold

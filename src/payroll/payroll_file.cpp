@@ -1,0 +1,221 @@
+#include "payroll/payroll_file.hpp"
+
+#include "client/text_forms.hpp"
+#include "payroll/csv_rows.hpp"
+
+namespace keelhold {
+namespace {
+
+// Named as in HTTP.
+enum Field : u8 { debit, credit, amount, reference, credit_member, end_to_end_id, remittance };
+constexpr std::array<std::string_view, 7> field_names{
+    "debit", "credit", "amount", "reference", "credit_member", "end_to_end_id", "remittance"};
+
+constexpr std::size_t max_bytes_before_header = 64 * kib;
+constexpr std::size_t max_quoted_bytes = 60;
+
+// With escapes, so that a cell can neither break a line of the report nor drive the terminal.
+std::string in_quotes(std::string_view cell) {
+  return fmt::format("{:?}{}", cell.substr(0, max_quoted_bytes), cell.size() > max_quoted_bytes ? "..." : "");
+}
+
+// "End-to-end ID" and "end_to_end_id" are one heading.
+std::string simplified(std::string_view heading) {
+  std::string simple;
+  for (const unsigned char letter : heading) {
+    if (letter != ' ' && letter != '_' && letter != '-' && letter != '\n' && letter != '\r')
+      simple += static_cast<char>(std::tolower(letter));
+  }
+  return simple;
+}
+
+// A spreadsheet adds up account numbers as readily as amounts, so such a row can look like a payment.
+bool is_label_of_sum(std::string_view cell) {
+  if (cell.ends_with(':')) cell.remove_suffix(1);
+  const std::string last_word = simplified(cell.substr(cell.rfind(' ') + 1));
+  return last_word == "total" || last_word == "totals" || last_word == "subtotal" ||
+         simplified(cell) == "sum";
+}
+
+struct Header {
+  char separator = ',';
+  CsvRow row;
+  std::multimap<Field, std::size_t> columns;
+};
+
+Expected<std::map<std::string, Field>> fields_by_heading(const PayrollLayout& layout) {
+  std::map<std::string, Field> fields;
+  auto renamed = layout.headings;
+  for (const std::string_view name : field_names) {
+    const auto given = renamed.extract(std::string(name));
+    const std::string_view heading = given ? given.mapped() : name;
+    if (!fields.emplace(simplified(heading), static_cast<Field>(fields.size())).second)
+      return failure("--column: {} would stand for two fields", in_quotes(heading));
+  }
+  if (renamed.empty()) return fields;
+  return failure("--column: {} is none of {}", in_quotes(renamed.begin()->first),
+                 fmt::join(field_names, ", "));
+}
+
+// The first row that names the credit account and the amount. Its separator is the file's.
+Expected<Header> find_header(std::string_view text, const PayrollLayout& layout) {
+  const auto fields = fields_by_heading(layout);
+  KEELHOLD_TRY(fields);
+  std::optional<Header> found;
+  for (const char separator : {',', ';', '\t', '|'}) {
+    // A wrong separator, or the cut, may well misplace a quotation mark.
+    std::ignore = read_csv(text.substr(0, max_bytes_before_header), separator, [&](const CsvRow& row) {
+      if (found && found->row.number <= row.number) return;
+      Header header{separator, row};
+      for (std::size_t column = 0; column < row.cells.size(); ++column) {
+        if (const auto field = fields->find(simplified(row.cells[column])); field != fields->end())
+          header.columns.emplace(field->second, column);
+      }
+      if (header.columns.contains(credit) && header.columns.contains(amount)) found = std::move(header);
+    });
+  }
+  if (found) return *found;
+  return failure(
+      "no row near the top has the headings `credit` and `amount`. Add one, or name your own, as in --column "
+      "credit=Account --column amount=Net");
+}
+
+Expected<> check_header(const Header& header, const PayrollLayout& layout) {
+  for (std::size_t field = 0; field < field_names.size(); ++field) {
+    const std::size_t count = header.columns.count(static_cast<Field>(field));
+    if (count > 1)
+      return failure("row {} has {} columns for `{}`", header.row.number, count, field_names[field]);
+    const auto named = layout.headings.find(std::string(field_names[field]));
+    if (count == 0 && named != layout.headings.end())
+      return failure("row {} has no heading {}", header.row.number, in_quotes(named->second));
+  }
+  if (header.columns.contains(debit) != layout.debit.has_value()) return {};
+  return failure("name the paying account either in a column `debit` or with --debit, but not in both");
+}
+
+// Reads one row, and gathers all that is wrong with it.
+class RowReader {
+ public:
+  RowReader(const Header& header, const PayrollLayout& layout, const CsvRow& row)
+      : header_(header), layout_(layout), row_(row) {}
+
+  Expected<MakeTransfer> read() {
+    const std::size_t width = header_.row.cells.size();
+    if (row_.cells.size() > width) {
+      return failure("it has {} cells, and the header {}: put any cell that contains {:?} in quotation marks",
+                     row_.cells.size(), width, header_.separator);
+    }
+    if (row_.cells.size() < width && !row_.has_line_end)
+      return failure("the file ends within it, and may have been cut short");
+    // A text such as "Invoice total" is no label.
+    const auto is_label = [&](const std::string& text) {
+      return is_label_of_sum(text) && (text != cell(remittance) || text.find(' ') == std::string::npos ||
+                                       simplified(text).starts_with("grandtotal"));
+    };
+    if (const auto label = std::ranges::find_if(row_.cells, is_label); label != row_.cells.end()) {
+      return failure(
+          "{} may mark a sum of other rows: remove the row and use --expect-total, or reword that cell",
+          in_quotes(*label));
+    }
+    MakeTransfer transfer{layout_.debit ? *layout_.debit : number<AccountId>(debit),
+                          number<AccountId>(credit), read_amount(), read_reference()};
+    if (!cell(credit_member).empty()) transfer.details.credit_member = number<MemberId>(credit_member);
+    transfer.details.end_to_end_id = identifier(end_to_end_id);
+    if (!is_end_to_end_id(cell(end_to_end_id))) refuse(end_to_end_id, "must be at most 35 ASCII characters");
+    transfer.details.remittance = cell(remittance);
+    if (!is_remittance(cell(remittance)))
+      refuse(remittance,
+             "must be at most 140 characters of UTF-8: if the file is not, give --encoding, such as "
+             "windows-1252");
+    if (problems_.empty()) return transfer;
+    return failure("{}", fmt::join(problems_, "; "));
+  }
+
+  // Even if it is a bad one.
+  bool looks_like_payment() const { return parse_whole_number(cell(credit)) && !cell(amount).empty(); }
+
+  // For a row that is not bad.
+  bool has_only_figures() const {
+    const auto filled =
+        std::ranges::count_if(row_.cells, [](const std::string& text) { return !text.empty(); });
+    return filled == (layout_.debit ? 2 : 3);
+  }
+
+ private:
+  std::string_view cell(Field field) const {
+    const auto column = header_.columns.find(field);
+    if (column == header_.columns.end() || column->second >= row_.cells.size()) return {};
+    return row_.cells[column->second];
+  }
+
+  void refuse(Field field, std::string_view why) {
+    problems_.push_back(cell(field).empty()
+                            ? fmt::format("{} is empty", field_names[field])
+                            : fmt::format("{} {} {}", field_names[field], in_quotes(cell(field)), why));
+  }
+
+  std::string_view identifier(Field field) {
+    if (is_rounded_number(cell(field)))
+      refuse(field, "has lost digits in a spreadsheet: format the column as text, and enter it again");
+    return cell(field);
+  }
+
+  template <class Number>
+  Number number(Field field) {
+    const auto value = parse_whole_number(identifier(field));
+    if (value && std::in_range<Number>(*value)) return static_cast<Number>(*value);
+    if (!is_rounded_number(cell(field)))
+      refuse(field, field == credit_member ? "is not a member's number" : "is not an account's number");
+    return 0;
+  }
+
+  Amount read_amount() {
+    const auto value = layout_.amounts.parse(cell(amount));
+    if (!value) refuse(amount, value.error().message);
+    return value.value_or(0);
+  }
+
+  Reference read_reference() {
+    const auto value = parse_reference(identifier(reference));
+    if (!value) refuse(reference, "must be at most 16 ASCII characters, or 32 hexadecimal digits");
+    return value.value_or(Reference{});
+  }
+
+  const Header& header_;
+  const PayrollLayout& layout_;
+  const CsvRow& row_;
+  std::vector<std::string> problems_;
+};
+
+}  // namespace
+
+Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& layout) {
+  const auto header = find_header(text, layout);
+  KEELHOLD_TRY(header);
+  KEELHOLD_TRY(check_header(*header, layout));
+  PayrollFile file{header->row.number};
+  std::vector<std::string> unused = header->row.cells;
+  for (const auto& [field, column] : header->columns) unused[column].clear();
+  for (const std::string& heading : unused) {
+    if (!heading.empty()) file.ignored_columns.push_back(heading.substr(0, max_quoted_bytes));
+  }
+  const auto add = [&](const CsvRow& row) {
+    if (row.cells == header->row.cells) return;
+    RowReader reader(*header, layout, row);
+    if (row.number < file.header_row) {
+      if (reader.looks_like_payment())
+        file.bad_rows.push_back({row.number, "it looks like a payment, but is above the header"});
+      return;
+    }
+    auto transfer = reader.read();
+    if (transfer && transfer->debit == transfer->credit)
+      transfer = failure("account {} would pay itself", transfer->debit);
+    if (!transfer) return file.bad_rows.push_back({row.number, std::move(transfer.error().message)});
+    if (!file.ignored_columns.empty() && reader.has_only_figures()) file.nameless.push_back(file.rows.size());
+    file.rows.push_back({row.number, std::move(*transfer)});
+  };
+  KEELHOLD_TRY(read_csv(text, header->separator, add));
+  return file;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.hpp"
+
+namespace keelhold {
+
+enum class FrameChecksum : bool { omit, add };
+
+// Appends one zstd frame. Two versions of the library may give different frames, so never hash one for a
+// name.
+void compress(ByteView plain, Bytes& out, FrameChecksum checksum = FrameChecksum::omit);
+
+// Nothing if the frame, which is untrusted, is malformed or holds more than `max_bytes`.
+std::optional<Bytes> decompress(ByteView frame, std::size_t max_bytes);
+
+}  // namespace keelhold

@@ -1,0 +1,76 @@
+#include "sync/checkpoint_source.hpp"
+
+namespace keelhold {
+namespace {
+
+// Replies are signed or encoded on the thread that votes. Pieces go at 100 MB a second at most.
+constexpr Duration cost_of_a_piece = 5ms;
+constexpr Duration cost_of_other_replies = 500ms;
+constexpr Duration burst = 2s;
+
+}  // namespace
+
+CheckpointSource::CheckpointSource(const Process& process, PeerLinks& peers, const Checkpoints& checkpoints)
+    : process_(process),
+      peers_(peers),
+      checkpoints_(checkpoints),
+      allowances_(process.cluster.seats(), Allowance(burst)) {}
+
+void CheckpointSource::on_peer_up(PeerId peer, const Lease& lease) {
+  if (lease.terms.role == Role::vault) vaults_[peer] = lease.terms.seat;
+}
+
+void CheckpointSource::on_peer_down(PeerId peer) {
+  if (vaults_.erase(peer) > 0 && peer == receiver_) release();
+}
+
+void CheckpointSource::on_message(PeerId peer, const CheckpointMessage& message) {
+  const auto vault = vaults_.find(peer);
+  if (vault == vaults_.end() || !allowances_[vault->second].allows(process_.now())) return;
+  const auto* piece = std::get_if<FetchPiece>(&message);
+  allowances_[vault->second].spend(process_.now(),
+                                   piece != nullptr ? cost_of_a_piece : cost_of_other_replies);
+  if (std::holds_alternative<FetchVouchers>(message)) return vouch(peer);
+  if (vault->second != process_.identity.seat()) return;
+  if (piece != nullptr) return send_piece(peer, *piece);
+  const auto* manifest = std::get_if<FetchManifest>(&message);
+  if (manifest == nullptr) return;
+  release();
+  sending_ = checkpoints_.find(manifest->checkpoint);
+  receiver_ = peer;
+  if (sending_) peers_.send_to(peer, HistoryMessage{AboutCheckpoint{sending_->manifest()}});
+}
+
+void CheckpointSource::vouch(PeerId peer) {
+  Vouchers reply;
+  for (const CheckpointName& name : checkpoints_.names()) {
+    if (reply.newest_first.size() < Vouchers::max_count)
+      reply.newest_first.push_back({name, process_.identity.endorse(process_.cluster, name.manifest)});
+  }
+  peers_.send_to(peer, HistoryMessage{AboutCheckpoint{std::move(reply)}});
+}
+
+void CheckpointSource::send_piece(PeerId peer, const FetchPiece& fetch) {
+  if (!sending_ || sending_->name() != fetch.checkpoint || std::exchange(is_reading_, true)) return;
+  process_.runtime.run(
+      Queue::bulk_read,
+      [file = sending_, fetch]() -> std::shared_ptr<const PeerMessage> {
+        auto bytes = file->read_piece(fetch.index);
+        if (!bytes) return nullptr;
+        return std::make_shared<const PeerMessage>(
+            HistoryMessage{AboutCheckpoint{Piece{fetch.checkpoint, fetch.index, std::move(*bytes)}}});
+      },
+      [this, peer](const std::shared_ptr<const PeerMessage>& reply) {
+        is_reading_ = false;
+        if (reply && vaults_.contains(peer)) peers_.send_to(peer, *reply);
+      });
+}
+
+// Closing a large file that has been removed takes long.
+void CheckpointSource::release() {
+  if (sending_)
+    process_.runtime.submit(
+        Queue::bulk_read, [file = std::exchange(sending_, nullptr)]() mutable { file.reset(); }, [] {});
+}
+
+}  // namespace keelhold

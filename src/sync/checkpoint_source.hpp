@@ -1,0 +1,35 @@
+#pragma once
+
+#include "base/allowance.hpp"
+#include "protocol/links.hpp"
+#include "storage/checkpoints.hpp"
+
+namespace keelhold {
+
+// Vouches for a replica's checkpoints to any vault, and sends one to its own seat's. A request beyond the
+// rate gets no answer, and the vault asks again.
+class CheckpointSource {
+ public:
+  CheckpointSource(const Process& process, PeerLinks& peers, const Checkpoints& checkpoints);
+
+  void on_peer_up(PeerId peer, const Lease& lease);
+  void on_peer_down(PeerId peer);
+  void on_message(PeerId peer, const CheckpointMessage& message);
+
+ private:
+  void vouch(PeerId peer);
+  void send_piece(PeerId peer, const FetchPiece& fetch);
+  void release();
+
+  const Process& process_;
+  PeerLinks& peers_;
+  const Checkpoints& checkpoints_;
+  std::map<PeerId, Seat> vaults_;
+  std::vector<Allowance> allowances_;  // by seat
+  // It stays open while it is sent, so neither the file's name nor the log after it need be kept.
+  std::shared_ptr<const CheckpointFile> sending_;
+  PeerId receiver_{};
+  bool is_reading_ = false;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,133 @@
+// The model's rules for what the operators and their clerk do.
+
+#include <limits>
+
+#include "model.hpp"
+
+namespace checker {
+
+void Model::add_member(uint64_t id) {
+  members_[id];
+  joined_.push_back(id);
+}
+
+bool Model::order(const Entry& entry) {
+  const bool is_stop = entry.detail("serial") == 0;
+  require(is_stop ? entry.type == Type::suspension || entry.type == Type::revocation
+                  : entry.detail("serial") == ++serial_,
+          "it lacks the next serial");
+  const auto gateway = static_cast<uint64_t>(entry.detail("gateway"));
+  const uint64_t count = entry.transfer.amount;
+  const auto found = members_.find(entry.member);
+  Member* member = found != members_.end() ? &found->second : nullptr;
+  switch (entry.type) {
+    case Type::opening:
+      if (member == nullptr || count < 1 || count > 65'536 || accounts_.size() + count > max_accounts)
+        return false;
+      open_accounts(entry);
+      return true;
+    case Type::funding:
+      return fund(entry.transfer);
+    case Type::defunding:
+      return defund(entry.transfer);
+    case Type::admission:
+      return member != nullptr && admit(gateway, entry.member, entry.related);
+    case Type::revocation:
+      require(!is_stop || (gateway < gateways_.size() && !gateways_[gateway].is_stopped), "it stops nothing");
+      if (gateway >= gateways_.size()) return false;
+      gateways_[gateway].is_revoked = true;
+      gateways_[gateway].is_stopped |= is_stop;
+      if (is_stop) gateways_[gateway].last_stop = entry.position;
+      return true;
+    case Type::member_added:
+      if (member != nullptr || joined_.size() >= max_members) return false;
+      add_member(entry.member);
+      return true;
+    case Type::limits:
+      if (member == nullptr) return false;
+      member->cap = entry.detail("net_debit_cap", member->cap);
+      member->max_accounts = entry.detail("max_accounts", member->max_accounts);
+      member->max_holds = entry.detail("max_holds", member->max_holds);
+      member->max_returns = entry.detail("max_returns", member->max_returns);
+      return true;
+    case Type::suspension:
+      if (member == nullptr || member->suspension) throw ImpossibleEntry("it stops nothing");
+      member->suspension = entry.position;
+      return true;
+    case Type::resumption:
+      if (member == nullptr || member->suspension != entry.related) return false;
+      member->suspension.reset();
+      return true;
+    case Type::window_settled:
+      return settle_window(entry.detail("window"));
+    case Type::set_time:
+      return entry.detail("not_before") >= 0;
+    case Type::version:
+      if (entry.detail("version") != version_ + 1) return false;
+      ++version_;
+      return true;
+    default:
+      throw ImpossibleEntry("no order writes that type");
+  }
+}
+
+bool Model::fund(const Transfer& transfer) {
+  const auto& [gateway, id, debit, credit, amount] = transfer;
+  if (credit >= accounts_.size() || accounts_[credit].state == AccountState::closed) return false;
+  if (amount == 0 || money_ + amount > std::numeric_limits<int64_t>::max()) return false;
+  accounts_[credit].balance += amount;
+  owner(credit).totals.funded += amount;
+  money_ += amount;
+  return true;
+}
+
+bool Model::defund(const Transfer& transfer) {
+  const auto& [gateway, id, debit, credit, amount] = transfer;
+  if (debit >= accounts_.size() || amount == 0 ||
+      amount > accounts_[debit].balance - accounts_[debit].reserved)
+    return false;
+  accounts_[debit].balance -= amount;
+  owner(debit).totals.defunded += amount;
+  money_ -= amount;
+  return true;
+}
+
+bool Model::admit(uint64_t gateway, uint64_t member, std::optional<uint64_t> stop) {
+  if (stop != (gateway < gateways_.size() ? gateways_[gateway].last_stop : std::nullopt)) return false;
+  if (gateway == gateways_.size() && gateway < 1'000'000) gateways_.push_back({member});
+  if (gateway >= gateways_.size() || gateways_[gateway].member != member) return false;
+  gateways_[gateway].is_revoked = gateways_[gateway].is_stopped = false;
+  return true;
+}
+
+void Model::close_window(const Entry& entry) {
+  require(open_window_ - settled_windows_ <= 32, "too many windows are unsettled");
+  if (entry.type == Type::window_closed) {
+    require(totals_written_ == joined_.size(), "a member has no totals");
+    totals_written_ = 0;
+    ++open_window_;
+    return;
+  }
+  require(totals_written_ < joined_.size() && entry.member == joined_[totals_written_],
+          "another member is next");
+  ++totals_written_;
+  Member& member = members_[entry.member];
+  const Totals given{entry.detail("paid_count"), entry.detail("paid"),   entry.detail("received_count"),
+                     entry.detail("received"),   entry.detail("funded"), entry.detail("defunded")};
+  require(given == member.totals && entry.detail("net") == given.received - given.paid,
+          "its totals are wrong");
+  member.nets[open_window_] = entry.detail("net");
+  member.totals = {};
+}
+
+bool Model::settle_window(Wide window) {
+  if (window != Wide{settled_windows_} + 1 || window >= Wide{open_window_}) return false;
+  ++settled_windows_;
+  for (auto& [id, member] : members_) {
+    member.debt += member.nets[settled_windows_];
+    member.nets.erase(settled_windows_);
+  }
+  return true;
+}
+
+}  // namespace checker

@@ -1,0 +1,8 @@
+"""What `recover --json` reports."""
+
+from .trace import Shape
+
+
+def kept_entries(findings):
+    """Those of the lost cluster. A recovery that is not Complete adds one for each book, and says so."""
+    return findings["entries"] - (Shape().gateways if "void_ids" in "".join(findings["text"]) else 0)

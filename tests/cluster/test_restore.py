@@ -1,0 +1,119 @@
+"""Every replica's disk is lost under load, and the cluster is restored from its stores by docs/operator/backup.md."""
+
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+
+from harness import KEELHOLD, PATIENCE_S, stores, wait_until
+from harness.programs import ROOT
+from harness.s3 import move_to_buckets
+from harness.stores import store_of
+
+TEST_A_BACKUP, EXAMINE, RESTORE = re.findall(r"(?s)```sh\n(.*?)```", (ROOT / "docs/operator/backup.md").read_text())
+
+
+def follow(cluster, commands):
+    environment = {"PATH": f"{KEELHOLD.parent}:{os.environ['PATH']}", "D": str(cluster.dir)}
+    return subprocess.run(["bash", "-euc", commands], env=environment, stdout=subprocess.PIPE, text=True, check=True,
+                          timeout=2 * PATIENCE_S).stdout
+
+
+def take_checkpoints_often(cluster):
+    cluster.down()
+    for file in cluster.dir.glob("hosts/*-vault*/agent.toml"):
+        file.write_text(file.read_text() + 'checkpoint_period = "2s"\n')
+    cluster.up()
+
+
+def exported(cluster):
+    cluster.run("audit", "--export", cluster.home / "export")
+    return (cluster.home / "export").read_text().splitlines()
+
+
+def stored_heights(cluster, seat):
+    return [int(height) for height in re.findall(r"the checkpoint of height (\d+) is stored", cluster.log(seat))]
+
+
+def lose_every_replica_under_load(cluster):
+    """Returns the journal's rows as of just before."""
+    load = cluster.start_load(rate=1000)
+    wait_until("each store has a checkpoint of the load", lambda: all(any(stored_heights(cluster, seat)) for seat in range(4)))
+    cluster.wait_for_progress(1000)
+    journal = exported(cluster)
+    cluster.kill_everything()
+    load.abandon()
+    for folder in [*cluster.dir.glob("hosts/*/disks"), *cluster.dir.glob("hosts/*/witness")]:
+        shutil.rmtree(folder)
+    return journal
+
+
+def assert_restored(cluster, journal, end):
+    kept = [row for row in journal if int(row.split(",")[0]) < end]
+    assert len(kept) > 1000 and exported(cluster)[:len(kept)] == kept
+    assert cluster.transfer(0, 1, 1)["outcome"] == "ok"
+    stores.wait_until_history_is_complete(cluster)
+
+
+@pytest.mark.parametrize("segment_bits", [8, 16], ids=["segments", "only-checkpoints"])
+def test_the_guide_restores_a_cluster_from_its_stores(new_cluster, segment_bits):
+    cluster = new_cluster(segment_bits=segment_bits)
+    take_checkpoints_often(cluster)
+    assert "were read from" in follow(cluster, TEST_A_BACKUP)
+    journal = lose_every_replica_under_load(cluster)
+    assert "--trust-seat" in cluster.run("recover", check=False).stderr
+    end = cluster.json("recover", "--trust-seat", 0, "--examine")["stores_end"]
+    assert end["checkpoint"] >= max(stored_heights(cluster, 0))
+    assert end["position"] >= len(list(store_of(cluster, 0).glob("segment/*/*/*/*"))) << segment_bits
+    said = follow(cluster, EXAMINE + RESTORE)
+    assert said.count(f"from position {end['position']} on is LOST") == 2 and "The audit is clean" in said
+    assert_restored(cluster, journal, end["position"])
+
+
+def test_a_damaged_checkpoint_is_passed_over_and_a_damaged_store_fails_the_audit(new_cluster):
+    cluster = new_cluster()
+    take_checkpoints_often(cluster)
+    journal = lose_every_replica_under_load(cluster)
+    stores.lose_disks(cluster, 1, 2, 3)
+    for piece in store_of(cluster, 0).glob("piece/*/*/*/*"):
+        stores.overwrite(piece, piece.read_bytes()[:-9] + b"123456789")
+    assert "lacks an intact checkpoint" in cluster.run("recover", "--trust-seat", 0, "--keep-stores", check=False).stderr
+    end = cluster.json("recover", "--trust-seat", 0)["stores_end"]
+    assert end["checkpoint"] is None and end["checkpoints_passed_over"] > 0
+    cluster.up()
+    assert_restored(cluster, journal, end["position"])
+    assert cluster.json("audit", "--store", store_of(cluster, 2))["entries_from_store"] >= end["position"]
+    copy = shutil.copytree(store_of(cluster, 2), cluster.home / "copy")
+    stores.flip_a_bit(stores.copies_of(copy, 1)[0], 8, chunk=3)
+    assert "segment/0/0/0/1-" in cluster.json("audit", "--store", copy, check=False)["error"]
+
+
+def test_kept_stores_are_not_read_from_the_start_and_give_the_same_ledger(service, new_cluster):
+    """Seat 0 has a bucket, two seats have directories, and the last has lost its store."""
+    cluster = new_cluster()
+    take_checkpoints_often(cluster)
+    bucket = move_to_buckets(cluster, service, [0])[0]
+    journal = lose_every_replica_under_load(cluster)
+    stores.lose_disks(cluster, 3)
+    whole = cluster.json("recover", "--trust-seat", 0, "--examine")
+
+    def recover_seat_1(*flags):
+        return cluster.json("recover", "--examine", "--trust-seat", 1, "--ignore-seat", 0, "--ignore-seat", 2, *flags, check=False)
+
+    stores.flip_a_bit(stores.copies_of(store_of(cluster, 1), 1)[0], 8, chunk=3)
+    assert "segment 1" in recover_seat_1()["error"] and "error" not in recover_seat_1("--keep-stores")
+
+    before = bucket.versions(without=())
+    quick = cluster.json("recover", "--trust-seat", 0, "--keep-stores")
+    assert all(quick[name] == whole[name] for name in ("entries", "journal_root", "ledger", "stores_end"))
+    assert not list(cluster.dir.glob("lost-*/stores"))
+    cluster.up()
+    assert_restored(cluster, journal, quick["stores_end"]["position"])
+    load = cluster.start_load(rate=1000)
+    cluster.wait_for_progress(600)
+    load.finish()
+    wait_until("the bucket takes new segments",
+               lambda: cluster.json("audit", "--store", bucket.file)["entries_from_store"] > quick["entries"])
+    assert before.items() <= bucket.versions(without=()).items()

@@ -1,0 +1,167 @@
+// An honest leader proposes only what every honest seat is sure to prepare.
+
+#include <gtest/gtest.h>
+
+#include "unit/consensus/voter.hpp"
+
+namespace keelhold {
+namespace {
+
+struct Leading : testing::Test, Voter {
+  static constexpr Seat writer = 6;
+
+  Leading() {
+    const View own{own_seat};
+    wish_for(own);
+    for (const SignedViewChange& change : new_view(own).changes)
+      deliver(member(change.endorsement.seat()), change);
+    EXPECT_TRUE(is_in(own));
+  }
+
+  void write(const SharedBatch& written) {
+    deliver(member(writer), written);
+    settle(4 * beat);
+  }
+
+  SharedSummary listing(const Identity& author, const std::vector<SharedBatch>& batches) {
+    Summary newest = summary(batches);
+    newest.serial = ++serial;
+    return sign(author, newest);
+  }
+
+  void hear(const Identity& author, const std::vector<SharedBatch>& batches) {
+    deliver(author, listing(author, batches));
+  }
+
+  bool is_proposed(const SharedBatch& one) {
+    settle();
+    return std::ranges::any_of(outlet.sent<Proposal>(),
+                               [&](const Proposal& sent) { return sent.block.tips == Tips{one->tip()}; });
+  }
+
+  SharedBatch batch = batch_after(epoch, opening(writer));
+  u64 serial = 0;
+};
+
+TEST_F(Leading, ProposesWhatItHoldsOnceFPlusOneSeatsListIt) {
+  write(batch);
+  hear(member(2), {batch});
+  EXPECT_FALSE(is_proposed(batch));
+  hear(member(3), {batch});
+  ASSERT_TRUE(is_proposed(batch));
+  EXPECT_EQ(outlet.sent<Proposal>().at(0).summaries.size(), 0U) << "for those that have listed it";
+  EXPECT_EQ(outlet.sent<Proposal>().at(1).summaries.size(), f + 1U);
+}
+
+TEST_F(Leading, CountsNoSummaryThatAFollowerMightRefuse) {
+  write(batch);
+  hear(member(2), {batch});
+  hear(expiring(3), {batch});
+  auto forged = std::make_shared<SignedSummary>(*listing(member(4), {batch}));
+  forged->endorsement.signature[0] ^= 1;
+  deliver(member(4), SharedSummary(forged));
+  EXPECT_FALSE(is_proposed(batch));
+  hear(member(5), {batch});
+  EXPECT_TRUE(is_proposed(batch));
+}
+
+TEST_F(Leading, ProposesWhatItLacksOnceAQuorumListsIt) {
+  for (const Seat seat : others) {
+    EXPECT_FALSE(is_proposed(batch));
+    hear(member(seat), {batch});
+  }
+  EXPECT_TRUE(is_proposed(batch));
+}
+
+TEST_F(Leading, FollowsAReminderOnlyWhileFPlusOneOfItsAuthorsStillRun) {
+  Reminder reminder{epoch};
+  for (const Seat seat : others)
+    reminder.summaries.push_back(listing(seat == last ? expiring(seat) : member(seat), {batch}));
+  settle(short_lease);
+  hear(keys.identity(4, Role::replica, incarnation, runtime.now()), {});
+  for (const Seat seat : std::span(others).first(f + 1)) {
+    EXPECT_FALSE(is_proposed(batch));
+    hear(member(seat), {});
+    deliver(member(2), reminder);
+  }
+  EXPECT_TRUE(is_proposed(batch));
+}
+
+TEST_F(Leading, ItsProposalIsItsVoteOnlyIfTheBatchesAreSynced) {
+  outlet.hold_syncs();
+  write(batch);
+  for (const Seat seat : {2, 3}) hear(member(seat), {batch});
+  ASSERT_TRUE(is_proposed(batch));
+  const Proposal early = outlet.sent<Proposal>().back();
+  EXPECT_FALSE(early.is_vote);
+  EXPECT_FALSE(has_prepared(ballot_of(early)));
+  outlet.sync();
+  const SharedBatch next = batch_after(epoch, batch->tip());
+  write(next);
+  EXPECT_TRUE(has_prepared(ballot_of(early)));
+  for (const Seat seat : {2, 3}) hear(member(seat), {batch, next});
+  ASSERT_TRUE(is_proposed(next));
+  EXPECT_TRUE(outlet.sent<Proposal>().back().is_vote);
+}
+
+TEST_F(Leading, DatesNoBlockByTheClockOfAMemberThatHasHandedOver) {
+  const Time behind = runtime.now() - 3s;
+  for (const Seat seat : {0, 2, 3, 4, 5, 6})
+    deliver(member(seat), sign(member(seat), Summary{epoch, 1, seat < 5 ? runtime.now() : behind}));
+  EpochTerms next = terms;
+  next.first_leader = own_seat;
+  ++next.roster[4];
+  fakes::FakeOutlet later_outlet;
+  Ordering later(process, later_outlet.queue, next, start, {});
+  later.go_on_from(*ordering);
+  later.start_voting();
+  later.poll();
+  later_outlet.take_effects(process);
+  for (const Seat seat : {0, 2, 3, 5, 6}) {
+    Summary own = summary({batch});
+    own.time = seat < 5 ? runtime.now() : behind;
+    later.on_message(member(seat).lease, sign(member(seat), own));
+  }
+  later.poll();
+  later_outlet.take_effects(process);
+  EXPECT_EQ(later_outlet.sent<Proposal>().at(0).block.time, behind);
+}
+
+TEST_F(Leading, FollowsNoReminderThatIsShortOfAQuorum) {
+  for (const Seat seat : others) hear(member(seat), {});
+  Reminder reminder{epoch};
+  for (const Seat seat : others) reminder.summaries.push_back(listing(member(seat), {batch}));
+  const SharedSummary real = reminder.summaries.back();
+  const auto forged =
+      std::make_shared<const SignedSummary>(SignedSummary{real->summary, {real->endorsement.lease}});
+  for (const SharedSummary& fifth :
+       {reminder.summaries[3], forged, listing(successor(last), {batch}), real}) {
+    reminder.summaries.back() = fifth;
+    deliver(member(2), reminder);
+    settle(beat);
+    EXPECT_EQ(is_proposed(batch), fifth == real);
+  }
+}
+
+TEST_F(Leading, ProposesNothingOutsideASavedReservation) {
+  outlet.hold_syncs();
+  execute_through(start + limits::pipeline_depth);
+  for (const Seat seat : others) hear(member(seat), {batch});
+  EXPECT_FALSE(is_proposed(batch));
+  outlet.sync();
+  EXPECT_TRUE(is_proposed(batch));
+}
+
+TEST_F(Leading, CopiesASeatsBatchesOnlyForAFollowerThatHasHadToAsk) {
+  write(batch);
+  for (const Seat seat : {2, 3}) hear(member(seat), {batch});
+  EXPECT_TRUE(outlet.sent<SharedBatch>().empty());
+  for (const Seat seat : {3, 4}) deliver(member(seat), FetchBatches{epoch, 0, batch->tip()});
+  const SharedBatch next = batch_after(epoch, batch->tip());
+  write(next);
+  for (const Seat seat : {2, 3}) hear(member(seat), {batch, next});
+  EXPECT_EQ(outlet.sent<SharedBatch>(), std::vector{next});
+}
+
+}  // namespace
+}  // namespace keelhold

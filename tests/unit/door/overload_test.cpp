@@ -1,0 +1,40 @@
+// One door whose lane does not move.
+
+#include <gtest/gtest.h>
+
+#include "unit/door/lone_door.hpp"
+
+namespace keelhold {
+namespace {
+
+struct StalledDoor : testing::Test, LoneDoor {
+  StalledDoor() { open(); }
+
+  Duration told_wait() {
+    ask(call(fakes::TestCluster::gateway_key(0)), Probe{});
+    return told_callers<DoorStanding>().back().wait;
+  }
+};
+
+TEST_F(StalledDoor, PacksNothingForACallerThatHasHungUp) {
+  const CallerId gone = call(fakes::TestCluster::gateway_key(0));
+  door.on_caller_message(gone, Submit{keys.read_request(0, {ReadMember{}})});
+  door.on_caller_down(gone);
+  EXPECT_EQ(pay()->size(), 1U);
+  EXPECT_EQ((sent_to<OrderingMessage, SharedBatch>(member(0)).size()), 1U);
+}
+
+TEST_F(StalledDoor, TellsItsLongestWaitAndSoonForgetsIt) {
+  const SharedBatch first = pay();
+  const SharedBatch second = pay();
+  settle(5s);
+  tell({4, 5, 6}, execute(first));
+  settle(5s);
+  EXPECT_GE(told_wait(), 10s);
+  tell({4, 5, 6}, execute(second));
+  settle(1s);
+  EXPECT_EQ(told_wait(), 0s);
+}
+
+}  // namespace
+}  // namespace keelhold
