@@ -54,14 +54,6 @@ bool is_first_ledger(const Cluster& cluster, Ledger ledger, const Manifest& stor
   return manifest_of(Height{}, StateMachine::first_snapshot(cluster, opened)).pieces == stored.pieces;
 }
 
-// Nothing unless the disk has an upgrade that the operators have signed.
-Expected<std::optional<UpgradeTerms>> upgrade_on(const Cluster& cluster, Files& files) {
-  const auto proof = load_record<UpgradeProof>(files, proof_name, max_proof_bytes);
-  KEELHOLD_TRY(proof);
-  if (!proof->value || !is_authentic(cluster, *proof->value)) return std::nullopt;
-  return proof->value->terms;
-}
-
 Expected<> check_first_state(const Cluster& cluster, const std::optional<UpgradeTerms>& upgrade,
                              Files& files) {
   const Height height = upgrade ? upgrade->first_height() : Height{};
@@ -118,6 +110,13 @@ Expected<> format_upgraded_disk(const Cluster& cluster, Seat seat, const Upgrade
   KEELHOLD_TRY(write_mirrored(files, proof_name, encode(proof)));
   KEELHOLD_TRY(CheckpointFile::write(files, height, pages));
   return write_empty_log({cluster.id(), seat, proof.terms.first_incarnation_of(seat), height}, files);
+}
+
+Expected<std::optional<UpgradeTerms>> upgrade_on(const Cluster& cluster, Files& files) {
+  const auto proof = load_record<UpgradeProof>(files, proof_name, max_proof_bytes);
+  KEELHOLD_TRY(proof);
+  if (!proof->value || !is_authentic(cluster, *proof->value)) return std::nullopt;
+  return proof->value->terms;
 }
 
 Expected<Incarnation> first_owner_of(const Cluster& cluster, Seat seat, Files& files) {

@@ -22,6 +22,9 @@ Expected<> format_upgraded_disk(const Cluster& cluster, Seat seat, const Upgrade
 // process on it must pass this before it asks for a lease. So no crash can get a disk past it.
 Expected<> screen_unused_disk(const Cluster& cluster, Files& files);
 
+// Nothing unless the disk has an upgrade that the operators have signed.
+Expected<std::optional<UpgradeTerms>> upgrade_on(const Cluster& cluster, Files& files);
+
 // The only incarnation that may start from the state on a disk that has passed that.
 Expected<Incarnation> first_owner_of(const Cluster& cluster, Seat seat, Files& files);
 
