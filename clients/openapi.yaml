@@ -161,7 +161,7 @@ paths:
       summary: Pay back all or part of a payment that you received
       description: >
         For 30 days, and until all of it has been returned. Unless the entry is a settled transfer or capture to your member, made since the upgrade
-        to format 2, the answer is a 404 `not-found`, and the key is not used.
+        to format 3, the answer is a 404 `not-found`, and the key is not used.
       parameters:
         - $ref: "#/components/parameters/Position"
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -356,7 +356,7 @@ paths:
     get:
       operationId: entry
       summary: Read one event by its position
-      description: The same 404 comes if the entry is missing, is from before the upgrade to format 2, or does not name your member.
+      description: The same 404 comes if the entry is missing, is from before the upgrade to format 3, or does not name your member.
       parameters:
         - $ref: "#/components/parameters/Position"
       responses:
@@ -588,7 +588,7 @@ components:
     Unavailable:
       description: >
         Send it again later, as it is. Another gateway may answer at once. This or an earlier attempt may have paid. `outbox-unsafe` lasts until the gateway's owner has
-        done what `detail` says: the book paid before the upgrade to format 2, and this gateway has no good copy of its outbox.
+        done what `detail` says: the book paid before the upgrade to format 3, and this gateway has no good copy of its outbox.
       headers:
         Retry-After: { $ref: "#/components/headers/RetryAfter" }
       content:
@@ -616,7 +616,7 @@ components:
       pattern: "^([ -~]{0,16}|[0-9a-fA-F]{32})$"
     Sum: { type: string, pattern: "^(0|-?[1-9][0-9]{0,38})$" }
     Member: { type: integer, minimum: 0, maximum: 4294967295 }
-    Time: { type: string, format: date-time, description: The ledger's time. A verdict from before the upgrade to format 2 has none. }
+    Time: { type: string, format: date-time, description: The ledger's time. A verdict from before the upgrade to format 3 has none. }
     EndToEndId: { type: string, pattern: "^[ -~]{1,35}$", description: Your own name for the payment. The payee sees it. It can never be erased. }
     Remittance: { type: string, minLength: 1, maxLength: 140, description: A text for the payee. It can never be erased. }
     ReturnCode: { type: string, pattern: "^[A-Z0-9]{4}$", description: "Why it is returned, as in ISO 20022: AC04 is a closed account." }
@@ -795,7 +795,7 @@ components:
     Discarded:
       description: >
         Nothing has moved for this transfer, and nothing will. `id` and `position` are those of the entry that cancelled its key.
-        The unpaid rest of a batch from before the upgrade to format 2 keeps its old `id`, and has the `position` of the batch's last entry.
+        The unpaid rest of a batch from before the upgrade to format 3 keeps its old `id`, and has the `position` of the batch's last entry.
       type: object
       additionalProperties: false
       required: [id, status, position, detail]
@@ -816,7 +816,7 @@ components:
         detail: { type: string }
 
     StatementLine:
-      description: It has `gateway` (the book) and `id` only if your member made the call, or it is from before the upgrade to format 2.
+      description: It has `gateway` (the book) and `id` only if your member made the call, or it is from before the upgrade to format 3.
       type: object
       additionalProperties: false
       required: [time, debit, credit, amount, reference, position]

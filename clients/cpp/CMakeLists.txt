@@ -5,7 +5,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(Pay LANGUAGES CXX)
 
-find_package(Keelhold 0.2 REQUIRED)
+find_package(Keelhold 0.3 REQUIRED)
 
 add_executable(pay pay.cpp)
 target_link_libraries(pay PRIVATE Keelhold::client)

@@ -95,7 +95,7 @@ class Auditor {
     AuditReport report{
         header_,     state.totals,   state.money,        state.accounts.size(),   compared_,
         resumed_at_, resumed_after_, state.keys.repeats, state.keys.first_repeat, state.open_window};
-    // The replay lists members only from the first entry of format 2 on.
+    // The replay lists members only from the first entry of format 3 on.
     for (MemberId id = 0; id < std::min<u64>(state.opening_institutions, limits::members); ++id)
       report.members.insert(id);
     for (const replay::Member& member : state.members) report.members.insert(member.id);

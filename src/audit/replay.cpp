@@ -61,7 +61,7 @@ std::optional<Replay> Replay::restore(codec::Reader& reader) {
 
 Expected<Entry> Replay::apply(ByteView entry) {
   const bool is_format1 = entry.size() == JournalEntry::encoded_bytes;
-  auto followed = is_format1 ? follow_format1(entry) : follow_format2(entry);
+  auto followed = is_format1 ? follow_format1(entry) : follow_format3(entry);
   if (!followed)
     return failure("the journal entry at position {} is wrong: {}", position(), followed.error().message);
   if (const FirstSide& side = followed->first; !is_format1 && side.is_of_call() && side.index == 0)
@@ -120,10 +120,10 @@ Expected<Entry> Replay::follow_format1(ByteView bytes) {
   return entry;
 }
 
-Expected<Entry> Replay::follow_format2(ByteView bytes) {
+Expected<Entry> Replay::follow_format3(ByteView bytes) {
   auto given = decode_entry(bytes);
   KEELHOLD_TRY(given);
-  if (state_.version < first_ledger_version) KEELHOLD_TRY(begin_format2());
+  if (state_.version < first_ledger_version) KEELHOLD_TRY(begin_format3());
   KEELHOLD_TRY(check_order(*given));
   Entry right{.time = given->time, .seed = given->seed, .tail = given->tail};
   if (given->first.is_of_call()) {
@@ -139,7 +139,7 @@ Expected<Entry> Replay::follow_format2(ByteView bytes) {
   return given;
 }
 
-Expected<> Replay::begin_format2() {
+Expected<> Replay::begin_format3() {
   state_.version = first_ledger_version;
   const auto founders = std::min<MemberId>(state_.opening_institutions, limits::members);
   std::set<MemberId> others;

@@ -39,8 +39,8 @@ class Replay {
   Replay() = default;
 
   Expected<Entry> follow_format1(ByteView bytes);
-  Expected<Entry> follow_format2(ByteView bytes);
-  Expected<> begin_format2();
+  Expected<Entry> follow_format3(ByteView bytes);
+  Expected<> begin_format3();
   Expected<> check_order(const Entry& entry);
   Expected<> end_expiries(Time time);
   void complete_sides(Entry& right);

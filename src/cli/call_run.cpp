@@ -260,7 +260,7 @@ Expected<> complete(ReturnPayment& back, ActingGateway& acting, Duration timeout
     complete_return(acting.gateway, back, acting.client.now() + timeout, std::move(done));
   });
   if (!whole && whole.error() == ReadError::not_found)
-    return failure("position {} has no settled transfer or capture to this member, in format 2",
+    return failure("position {} has no settled transfer or capture to this member, in format 3",
                    back.details.original);
   if (!whole)
     return failure("this run sent nothing, since it cannot read the original: {}",

@@ -180,7 +180,7 @@ std::string party_cells(const Entry& entry, std::optional<MemberId> reader) {
 }  // namespace
 
 std::string DetailedExport::row(Position position, const Entry& entry, ByteView stored) {
-  // Windows and feeds begin with format 2.
+  // Windows and feeds begin with format 3.
   const auto window =
       stored.size() == JournalEntry::encoded_bytes ? std::nullopt : std::optional(open_window_);
   if (entry.type() == EntryType::window_closed) ++open_window_;

@@ -31,7 +31,7 @@ Reenactment::Reenactment(const Cluster& cluster, LedgerState state, const Journa
 Expected<> Reenactment::add(ByteView entry) {
   const auto frame = frame_of(entry);
   if (!frame) return add_format1(entry);
-  KEELHOLD_TRY(begin_format2(frame->head.time));
+  KEELHOLD_TRY(begin_format3(frame->head.time));
   const bool is_expiry = is_a(EntryType::expiry, *frame);
   if (is_a(EntryType::expiry, last_held_) && (!is_expiry || frame->seed != last_held_.seed))
     KEELHOLD_TRY(end_block());
@@ -63,7 +63,7 @@ Expected<Ledger> Reenactment::finish() && {
   if (const auto* old = std::get_if<Format1Reenactment>(&replay_)) {
     for (const JournalEntry& entry : old->voids_for_skipped_ids()) KEELHOLD_TRY(add_format1(encode(entry)));
   }
-  KEELHOLD_TRY(begin_format2(time_));
+  KEELHOLD_TRY(begin_format3(time_));
   return Ledger(ClearingLedger(std::get<LedgerReplay>(std::move(replay_)).finish(), seed_),
                 std::move(journal_));
 }
@@ -76,7 +76,7 @@ Expected<> Reenactment::add_format1(ByteView entry) {
   return {};
 }
 
-Expected<> Reenactment::begin_format2(Time time) {
+Expected<> Reenactment::begin_format3(Time time) {
   const auto* old = std::get_if<Format1Reenactment>(&replay_);
   if (old == nullptr) return {};
   if (!old->voids_for_skipped_ids().empty()) return broken();

@@ -33,7 +33,7 @@ class Reenactment {
 
  private:
   Expected<> add_format1(ByteView entry);
-  Expected<> begin_format2(Time time);
+  Expected<> begin_format3(Time time);
   tl::unexpected<Error> broken() const;
 
   const Cluster& cluster_;

@@ -138,7 +138,7 @@ void complete_and_pay_return(const SharedCall& call, const Book& book) {
       return respond(
           refusal({problems::not_found,
                    "No settled transfer or capture to this member is at that position. A payment from "
-                   "before the upgrade to format 2 cannot be returned: pay it back by a transfer."}));
+                   "before the upgrade to format 3 cannot be returned: pay it back by a transfer."}));
     }
     if (!whole && whole.error() == ReadError::not_admitted)
       return respond(response_to(*call, PayAnswer{PayStatus::not_admitted}));

@@ -9,7 +9,7 @@ namespace keelhold {
 
 // Of all that a machine stores. Its TOML files name it, and those of format 1 name none. So the programs of
 // that release find a setting that they do not know, and exit.
-inline constexpr u32 stored_format = 2;
+inline constexpr u32 stored_format = 3;
 
 // One table of a TOML file. Reading never fails on the spot: the first problem is kept for finish(), which
 // also refuses keys that nobody read, since those are misspelt. A key without a default must be there.

@@ -88,7 +88,7 @@ Bytes encode_entry(const Entry& entry) {
 
 Expected<Entry> decode_entry(ByteView bytes) {
   const auto frame = frame_of(bytes);
-  if (!frame) return failure("the entry is malformed, or not in format 2");
+  if (!frame) return failure("the entry is malformed, or not in format 3");
   return decode_entry(*frame, bytes.subspan(EntryFrame::encoded_bytes));
 }
 

@@ -52,7 +52,7 @@ def test_a_value_that_would_be_taken_for_another_is_refused(words, cause, tmp_pa
 
 
 def test_an_empty_path_in_a_configuration_is_refused(tmp_path):
-    (tmp_path / "agent.toml").write_text('name = "a"\nseat = 0\nrole = "replica"\nlisten = "127.0.0.1:1"\ngenesis = ""\nformat = 2\n')
+    (tmp_path / "agent.toml").write_text('name = "a"\nseat = 0\nrole = "replica"\nlisten = "127.0.0.1:1"\ngenesis = ""\nformat = 3\n')
     said = keelhold("agent", "--config", tmp_path / "agent.toml", check=False)
     assert "line 5: genesis: must not be empty" in said.stderr
 

@@ -1,4 +1,4 @@
-"""This release opens what 0.2.0 stored. See tests/fixtures/format-2/README.md."""
+"""This release opens what 0.3.0 stored. See tests/fixtures/format-3/README.md."""
 
 import tarfile
 
@@ -8,8 +8,8 @@ from harness.programs import BUILD, ROOT, keelhold
 from harness.waiting import PATIENCE_S
 
 
-def test_a_stopped_cluster_of_format_2_goes_on_where_it_was(network, scratch, request):
-    with tarfile.open(ROOT / "tests/fixtures/format-2/stopped.tar.xz") as archive:
+def test_a_stopped_cluster_of_format_3_goes_on_where_it_was(network, scratch, request):
+    with tarfile.open(ROOT / "tests/fixtures/format-3/stopped.tar.xz") as archive:
         archive.extractall(scratch)
     cluster, patiently = Cluster(scratch), ["--timeout", PATIENCE_S]
     request.addfinalizer(cluster.destroy)

@@ -68,7 +68,7 @@ class Attempts:
             if "\nformat" not in "\n" + config.read_text():
                 assert {name for name in names if not name.startswith(config.name + ".partial")} == {
                     path.name for path in (self.unpacked / config.parent.relative_to(self.directory)).iterdir()}
-            elif config.read_text().startswith("format = 2") and names & {"key", "key.new"}:
+            elif config.read_text().startswith("format = 3") and names & {"key", "key.new"}:
                 assert "upgraded" in names
 
 

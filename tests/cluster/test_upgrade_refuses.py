@@ -73,9 +73,9 @@ def test_the_release_refuses_a_new_directory(network, old_cluster):
 def test_a_later_format_is_refused(network, old_cluster):
     old = old_cluster("never-started")
     for file in old.dir.rglob("*.toml"):
-        file.write_text("format = 3\n" + file.read_text())
+        file.write_text("format = 4\n" + file.read_text())
     for command in [*servers(old), ["upgrade", "--dir", old.dir]]:
-        assert "of format 3" in refused(old, *command)
+        assert "of format 4" in refused(old, *command)
 
 
 @needs_release

@@ -1,4 +1,4 @@
-// Format 2: commands, entries, a checkpoint's pages, and pages of a feed.
+// Format 3: commands, entries, a checkpoint's pages, and pages of a feed.
 
 #include "fuzz/targets.hpp"
 #include "ledger/invariants.hpp"

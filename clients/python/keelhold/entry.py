@@ -18,7 +18,7 @@ OUTCOMES = dict(enumerate([
     "wrong_member", "credit_closed", "credit_blocked", "no_open_hold", "exceeds_pending_amount", "too_late", "exceeds_returnable_amount",
     "not_empty", "linked_failed"]))
 
-FORMAT_2 = 130
+FORMAT_3 = 130
 HEAD_BYTES = 62
 SALT_BYTES = 16
 BYTES_BEFORE_TAIL = 147
@@ -105,6 +105,6 @@ def read_view(reader: Reader) -> Leaf:
     kind = KINDS.get(type, "unknown")
     entry = Entry(kind, OUTCOMES.get(verdict, "unknown"), debit, credit, amount, _reference(reference), to_datetime(time), book, id,
                   *_read_texts(kind, tail))
-    if format != FORMAT_2 or length != BYTES_BEFORE_TAIL + len(tail) or length > MAX_ENTRY_BYTES:
+    if format != FORMAT_3 or length != BYTES_BEFORE_TAIL + len(tail) or length > MAX_ENTRY_BYTES:
         return Leaf(entry, None)
     return Leaf(entry, digest("keelhold/entry", head + first_seal + second_seal + tail))

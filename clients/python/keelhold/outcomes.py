@@ -32,7 +32,7 @@ class Hold(Terms):
 
 @dataclass(frozen=True, kw_only=True)
 class Verdict:
-    """One from before the upgrade to format 2 has no time."""
+    """One from before the upgrade to format 3 has no time."""
     id: int
     position: int
     time: datetime | None = None

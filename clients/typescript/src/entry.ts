@@ -14,7 +14,7 @@ const KINDS = [
 ] as const;
 const OUTCOMES = ["ok", ...REASONS] as const;
 
-const FORMAT_2 = 130;
+const FORMAT_3 = 130;
 const HEAD_BYTES = 62;
 const SALT_BYTES = 16;
 const BYTES_BEFORE_TAIL = 147;
@@ -116,6 +116,6 @@ export function readView(r: Reader): Leaf {
     ...(first.open && readCallName(new Reader(first.open))),
     ...readTexts(kind, tail),
   };
-  if (head.format !== FORMAT_2 || head.length !== BYTES_BEFORE_TAIL + tail.length || head.length > MAX_ENTRY_BYTES) return { entry };
+  if (head.format !== FORMAT_3 || head.length !== BYTES_BEFORE_TAIL + tail.length || head.length > MAX_ENTRY_BYTES) return { entry };
   return { entry, digest: sha256("keelhold/entry\0", headBytes, first.seal, second.seal, tail) };
 }

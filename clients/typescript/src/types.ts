@@ -41,7 +41,7 @@ export interface Return extends Pick<Payment, "amount" | "reference" | "remittan
 interface Decided {
   id: bigint;
   position: bigint;
-  /** A verdict from before the upgrade to format 2 has none. */
+  /** A verdict from before the upgrade to format 3 has none. */
   time?: Date;
 }
 

@@ -239,7 +239,7 @@ void BookPayer::on_looked_up(const Key& key, const KeyLookUp& look_up) {
   to_send_.push_back(key);
 }
 
-// Of format 2.
+// Of format 3.
 bool BookPayer::has_id(TransferId id) const {
   return id > book_->format1.last_id && id <= book_->last_id;
 }

@@ -1,4 +1,4 @@
-// The audit's rules of format 2, held to the ledger's.
+// The audit's rules of format 3, held to the ledger's.
 
 #include "audit/replay.hpp"
 

@@ -175,7 +175,7 @@ class VectorWriter {
     add_wrong_times();
     add_replaced_wardens();
     add_weak_keys();
-    add_format_2();
+    add_format_3();
     Json genesis;
     for (const auto& [name, forge] :
          {std::pair("four", &four_), {"seven", &seven_}, {"recovered", &recovered_}}) {
@@ -337,30 +337,30 @@ class VectorWriter {
     }
   }
 
-  void add_format_2() {
+  void add_format_3() {
     const auto add_view = [&](const char* name, const char* verdict,
                               const std::function<void(EntryView&)>& change) {
       Receipt receipt = new_.good();
       change(std::get<EntryView>(receipt.proven.entry));
       add(name, verdict, receipt);
     };
-    add("format 2: a transfer with texts, as its payer sees it", "proved", new_.good());
-    add_view("format 2: as its payee sees it", "proved",
+    add("format 3: a transfer with texts, as its payer sees it", "proved", new_.good());
+    add_view("format 3: as its payee sees it", "proved",
              [](EntryView& v) { v = view_of(new_entry_at(5), 2).value(); });
-    add_view("format 2: both sides sealed", "proved",
+    add_view("format 3: both sides sealed", "proved",
              [](EntryView& v) { v = view_of(new_entry_at(5), {}).value(); });
-    add("format 2: void ids", "proved", new_.good(1));
-    add("format 2: a decline", "proved", new_.good(2));
-    add("format 2: a hold", "proved", new_.good(6));
-    add("format 2: a plain transfer", "proved", new_.good(journal_size - 1));
+    add("format 3: void ids", "proved", new_.good(1));
+    add("format 3: a decline", "proved", new_.good(2));
+    add("format 3: a hold", "proved", new_.good(6));
+    add("format 3: a plain transfer", "proved", new_.good(journal_size - 1));
     const std::string text = to_text(new_.good());
-    add("format 2: called format 1", "malformed", "keelhold-receipt-1" + text.substr(text.find(':')));
-    add("format 2: called format 3", "malformed", "keelhold-receipt-3" + text.substr(text.find(':')));
+    add("format 3: called a receipt of kind 1", "malformed", "keelhold-receipt-1" + text.substr(text.find(':')));
+    add("format 3: called a receipt of kind 3", "malformed", "keelhold-receipt-3" + text.substr(text.find(':')));
     const char* flaw = "not_in_journal";
-    add_view("format 2: another amount", flaw, [](EntryView& v) { --v.head.amount; });
-    add_view("format 2: another id", flaw, [](EntryView& v) { ++std::get<1>(v.first).side.id; });
-    add_view("format 2: another seal", flaw, [](EntryView& v) { std::get<Seal>(v.second)[0] ^= 1; });
-    add_view("format 2: another text", flaw, [](EntryView& v) { v.tail.back() ^= 1; });
+    add_view("format 3: another amount", flaw, [](EntryView& v) { --v.head.amount; });
+    add_view("format 3: another id", flaw, [](EntryView& v) { ++std::get<1>(v.first).side.id; });
+    add_view("format 3: another seal", flaw, [](EntryView& v) { std::get<Seal>(v.second)[0] ^= 1; });
+    add_view("format 3: another text", flaw, [](EntryView& v) { v.tail.back() ^= 1; });
   }
 
   Forge four_{genesis_of(4)};
