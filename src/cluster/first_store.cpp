@@ -4,26 +4,39 @@
 #include "history/stored_history.hpp"
 
 namespace keelhold {
+namespace {
+
+// A name that is taken shows nothing: a copy that was cut short, or never synced, may bear it.
+Expected<> store_intact(TreeShape shape, const OpenStore& store, const EncodedObject& object) {
+  WriteResult result = store.writer->create({object.id}, object.bytes);
+  for (u32 copy = 1; result.status == WriteResult::Status::exists; ++copy) {
+    const auto intact = StoredHistory(shape, *store.reader).check(object.id);
+    if (!intact && intact.error().kind == Flaw::Kind::unreadable) return failure("{}", intact.error().cause);
+    result = intact ? store.writer->sync(*intact) : store.writer->create({object.id, copy}, object.bytes);
+  }
+  return result.is_stored() ? Expected<>{} : failure("{}", result.cause);
+}
+
+}  // namespace
 
 FirstStores::FirstStores(TreeShape shape, const std::vector<std::filesystem::path>& stores,
                          std::size_t threads)
-    : builder_(shape), threads_(threads) {
+    : shape_(shape), builder_(shape), threads_(threads) {
   for (const std::filesystem::path& store : stores) stores_.push_back(open_store(store));
 }
 
 Expected<> FirstStores::write(const EncodedObject& object) const {
   for (const auto& store : stores_) {
     KEELHOLD_TRY(store);
-    if (const WriteResult result = store->writer->create({object.id}, object.bytes); !result.is_stored())
-      return failure("{}", result.cause);
+    KEELHOLD_TRY(store_intact(shape_, *store, object));
   }
   return {};
 }
 
 Expected<> FirstStores::add(const SealedSegment& segment) {
   if (stores_.empty()) return {};
-  writes_.push_back(std::async(std::launch::async, [this, segment, shape = builder_.pages().shape()] {
-    EncodedObject object = encode_segment(shape, segment);
+  writes_.push_back(std::async(std::launch::async, [this, segment] {
+    EncodedObject object = encode_segment(shape_, segment);
     return write(object).map([&] { return std::move(object); });
   }));
   return finish_all_but(threads_);

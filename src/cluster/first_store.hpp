@@ -10,7 +10,8 @@
 namespace keelhold {
 
 // Fills stores with a whole journal, before the cluster runs. It packs each segment once, on another thread.
-// What a store has already stays as it is, so a run that was cut short may be repeated.
+// What a store has already is checked and synced, and gets another copy if it is damaged. So a run that was
+// cut short may be repeated.
 class FirstStores {
  public:
   FirstStores(TreeShape shape, const std::vector<std::filesystem::path>& stores, std::size_t threads);
@@ -24,6 +25,7 @@ class FirstStores {
  private:
   Expected<> finish_all_but(std::size_t count);
 
+  TreeShape shape_;
   std::vector<Expected<OpenStore>> stores_;
   StoreBuilder builder_;
   std::size_t threads_;

@@ -4,8 +4,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <cerrno>
-
 #include "base/mirrored_file.hpp"
 #include "cluster/first_store.hpp"
 #include "execution/state_machine.hpp"
@@ -13,10 +11,12 @@
 #include "host/warden_record.hpp"
 #include "os/clock.hpp"
 #include "os/disk_files.hpp"
+#include "os/movable.hpp"
 #include "os/threads.hpp"
 #include "storage/checkpoint_file.hpp"
 #include "storage/first_disk.hpp"
 #include "upgrade/default_notes.hpp"
+#include "upgrade/home_census.hpp"
 #include "upgrade/proposal.hpp"
 #include "warden/shell/office.hpp"
 #include "witness/copy_files.hpp"
@@ -64,21 +64,6 @@ Expected<> set_aside(const fs::path& home, const std::vector<std::string>& names
   return {};
 }
 
-// A mount or link would go into before-upgrade/ with the old disk. The new disk would then lie on the home's
-// file system, and the next boot would mount the old one over it.
-Expected<> check_movable(const fs::path& disks) {
-  std::vector<fs::path> places{disks};
-  if (fs::is_directory(disks)) places.insert(places.end(), fs::directory_iterator(disks), {});
-  for (const fs::path& place : places) {
-    struct statx found{};
-    if (::statx(AT_FDCWD, place.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &found) != 0 && errno != ENOENT)
-      return system_failure("cannot look at", place.native());
-    if (S_ISLNK(found.stx_mode) || (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0)
-      return failure("{} is a mount point or a link: put a plain copy in its place", place.string());
-  }
-  return {};
-}
-
 // A kill in store_file() leaves its temporary file, under a name that no later call uses.
 void remove_leftovers_of(const fs::path& file) {
   const std::string prefix = file.string() + std::string(partial_suffix);
@@ -117,7 +102,9 @@ class Applier {
 
   Expected<> run(const ApplyingChoices& choices) {
     KEELHOLD_TRY(check_handout());
+    KEELHOLD_TRY(check_no_home_is_missing(cluster_, directory_, homes_));
     for (const Home& home : homes_) {
+      if (needs_converting(home)) due_.insert(&home);
       if (const auto checked = check_home(home, choices.ignored.contains(home.seat)); !checked)
         return in_context(home.path.string(), checked.error());
     }
@@ -149,13 +136,18 @@ class Applier {
   }
 
  private:
-  static bool has_key(const Home& home) {
-    return fs::exists(home.path / "key") || fs::exists(home.path / unused_key_name);
+  // Anybody can write a line `format`, so that alone does not show that this release made the home.
+  bool needs_converting(const Home& home) {
+    if (!is_in_use(home) || fs::exists(home.path / mark_name)) return false;
+    if (home.stage != UpgradeStage::current || !fs::exists(directory_.upgrade_motion())) return true;
+    const auto approval =
+        folders_.open(home.path)
+            .and_then([](Files* files) { return read_mirrored(*files, approval_memory, mib); })
+            .and_then([](const Mirrored& file) { return decode<Approval>(file.contents); });
+    return approval && approval->list.version < motion_.approval().list.version;
   }
 
-  static bool is_due(const Home& home) {
-    return home.stage != UpgradeStage::current && has_key(home) && !fs::exists(home.path / mark_name);
-  }
+  bool is_due(const Home& home) const { return due_.contains(&home); }
 
   // As in `join`: where no host runs, tools may need every program.
   std::set<Role> roles() const {
@@ -163,7 +155,7 @@ class Applier {
     for (const Role role : {Role::replica, Role::vault, Role::door}) {
       const bool has_host =
           std::ranges::any_of(homes_, [&](const Home& home) { return home.is_host_of(role); });
-      if (has_host || fs::exists(directory_.keys()) || std::ranges::none_of(homes_, has_key))
+      if (has_host || fs::exists(directory_.keys()) || std::ranges::none_of(homes_, is_in_use))
         roles.insert(role);
     }
     return roles;
@@ -247,9 +239,14 @@ class Applier {
       KEELHOLD_TRY(disks);
       for (Files* disk : *disks) KEELHOLD_TRY(segments_.add(*disk));
     }
-    const std::optional<SegmentNumber> missing = segments_.first_missing(roots_.size());
-    if (!missing) return {};
-    return failure("no disk here has {}: {}", format1::segment_name(*missing), for_missing_segments);
+    for (SegmentNumber number = 0; number < roots_.size(); ++number) KEELHOLD_TRY(read_segment(number));
+    return {};
+  }
+
+  Expected<Bytes> read_segment(SegmentNumber number) const {
+    auto entries = segments_.read(cluster_, number, roots_[number]);
+    if (!entries) return failure("{}: {}", entries.error().message, for_missing_segments);
+    return entries;
   }
 
   // Objects are written once, so a run that was cut short leaves nothing to undo.
@@ -261,8 +258,8 @@ class Applier {
     }
     FirstStores stores(TreeShape(cluster_), folders, available_cores());
     for (SegmentNumber number = 0; !folders.empty() && number < roots_.size(); ++number) {
-      auto entries = segments_.read(cluster_, number, roots_[number]);
-      if (!entries) return failure("{}: {}", entries.error().message, for_missing_segments);
+      auto entries = read_segment(number);
+      KEELHOLD_TRY(entries);
       KEELHOLD_TRY(stores.add({number, roots_[number], std::make_shared<const Bytes>(std::move(*entries))}));
     }
     KEELHOLD_TRY(stores.finish());
@@ -278,12 +275,17 @@ class Applier {
       KEELHOLD_TRY(number_of(*host));
       if (host->images != directory_.images())
         return failure("its images must be in {}: change its agent.toml", directory_.images().string());
+    } else if (!fs::exists(home.path / "key") && !fs::exists(home.path / unused_key_name)) {
+      return failure("put its key back. If that warden does not run here, leave only its warden.toml");
     }
-    // An earlier run has checked the rest, and may have moved it.
-    if (home.stage == UpgradeStage::fenced) return {};
-    if (fs::exists(home.path / before_upgrade_name))
-      return failure("{} is in the way: move it elsewhere", before_upgrade_name);
-    KEELHOLD_TRY(check_movable(home.path / "disks"));
+    if (const auto movable = check_movable(home.path / "disks"); !movable)
+      return failure("{}: put a plain copy in its place", movable.error().message);
+    for (const fs::path& aside : {gathering_folder(home.path), home.path / before_upgrade_name}) {
+      if (!fs::exists(aside)) continue;
+      // Files move only once the motion is stored, and check_handout() has found this one to be the same.
+      if (home.stage == UpgradeStage::fenced && fs::exists(directory_.upgrade_motion())) return {};
+      return failure("{} is in the way: move it elsewhere", aside.filename().string());
+    }
     // It joined after the upgrade, so it has no mark. To convert it would forget votes.
     const auto copies = folders_.open(witness_directory(home.path)).and_then([](Files* folder) {
       return CopyFiles::slots(*folder);
@@ -432,6 +434,7 @@ class Applier {
   const std::vector<Home>& homes_;
   OpenFolders folders_;
   OldSegments segments_;
+  std::set<const Home*> due_;
   std::vector<const Home*> store_fillers_;
   Snapshot pages_;
   std::vector<Digest> roots_;

@@ -2,7 +2,8 @@
 
 // A machine's half of an upgrade. It may be killed at any write, and is then run again.
 //
-//   1. Check the handout, and that nothing here is later than the motion. Until then nothing has changed.
+//   1. Check the handout, that every home and segment is there, and that nothing here is later than the
+//      motion. Until then nothing has changed. Each run checks again all that has not been moved.
 //   2. Fence every TOML file, so that neither release's programs run.
 //   3. Replace the images, and write the old segments into the store of each seat whose first vault host is
 //   here.

@@ -15,13 +15,6 @@ std::set<SegmentNumber> OldSegments::numbers() const {
   return all;
 }
 
-std::optional<SegmentNumber> OldSegments::first_missing(SegmentNumber end) const {
-  for (SegmentNumber number = 0; number < end; ++number) {
-    if (!holders_.contains(number)) return number;
-  }
-  return std::nullopt;
-}
-
 Expected<Bytes> OldSegments::read(const Cluster& cluster, SegmentNumber number, const Digest& root) const {
   for (auto [next, end] = holders_.equal_range(number); next != end; ++next) {
     if (auto entries = format1::read_segment(cluster, *next->second, number, root)) return entries;

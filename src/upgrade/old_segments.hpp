@@ -10,8 +10,6 @@ class OldSegments {
   Expected<> add(Files& disk);
 
   std::set<SegmentNumber> numbers() const;
-  // The first below `end` that no disk has a file for.
-  std::optional<SegmentNumber> first_missing(SegmentNumber end) const;
   // Its entries, from the first disk that has them intact.
   Expected<Bytes> read(const Cluster& cluster, SegmentNumber number, const Digest& root) const;
 

@@ -1,0 +1,52 @@
+#include "upgrade/home_census.hpp"
+
+#include "cluster/plan.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::set<fs::path> contents_of(const fs::path& folder) {
+  std::set<fs::path> paths(fs::directory_iterator(folder), {});
+  paths.erase(folder / "lost+found");
+  return paths;
+}
+
+}  // namespace
+
+bool is_in_use(const Home& home) {
+  // Editors leave their copies of a configuration beside it.
+  return std::ranges::any_of(contents_of(home.path), [&](const fs::path& path) {
+    return path.filename().native().find(home.config_file.filename()) == std::string::npos;
+  });
+}
+
+Expected<> check_no_home_is_missing(const Cluster& cluster, const ClusterDirectory& directory,
+                                    const std::vector<Home>& homes) {
+  std::set<fs::path> missing;
+  for (const fs::path& folder : {directory.wardens(), directory.hosts()}) {
+    if (!fs::exists(fs::symlink_status(folder))) continue;
+    std::set<fs::path> inside = fs::is_directory(folder) ? contents_of(folder) : std::set<fs::path>{};
+    std::erase_if(inside, [](const fs::path& path) { return fs::is_regular_file(path); });
+    if (inside.empty()) missing.insert(folder);
+    missing.merge(inside);
+  }
+  if (fs::exists(directory.plan())) {
+    const auto plan = load_plan(directory.plan());
+    KEELHOLD_TRY(plan);
+    for (Seat seat = 0; plan->one_machine && seat < cluster.seats(); ++seat)
+      missing.insert(directory.warden_home(seat));
+    for (const Home& home : homes) {
+      const auto* warden = std::get_if<WardenConfig>(&home.config);
+      if (warden == nullptr || !plan->one_machine) continue;
+      for (const PoolHost& host : warden->settings.hosts) missing.insert(directory.host_home(host.name));
+    }
+  }
+  for (const Home& home : homes) missing.erase(home.path);
+  if (missing.empty()) return {};
+  return failure("{} is missing, or holds no configuration: mount it, or put its files back",
+                 missing.begin()->string());
+}
+
+}  // namespace keelhold
