@@ -44,7 +44,7 @@ def test_a_warden_whose_clock_is_wrong_is_named_and_signs_nothing_until_it_is_me
         right.kill()
         wait_until("the warden is gone", lambda: not right.alive())
         wrong = subprocess.Popen([KEELHOLD, "warden", "--config", cluster.dir / "wardens/seat2/warden.toml"],
-                                 env=os.environ | preload, stderr=subprocess.DEVNULL)
+                                 env=os.environ | preload)
         request.addfinalizer(lambda: (wrong.kill(), wrong.wait()))
         wait_until("the alarm names that clock",
                    lambda: alarms() == {(2, "the clock of seat 2's warden is 3600 s behind the other wardens'")})

@@ -9,6 +9,8 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from .waiting import wait_until
+
 
 def _read(pid, name):
     try:
@@ -17,9 +19,13 @@ def _read(pid, name):
         return ""
 
 
+def _fields(pid, name):
+    return _read(pid, name).rpartition(")")[2].split()
+
+
 def _stat(pid):
     """The fields of /proc/PID/stat from the state onwards; none for a process that has ended."""
-    fields = _read(pid, "stat").rpartition(")")[2].split()
+    fields = _fields(pid, "stat")
     return [] if fields[:1] in (["Z"], ["X"]) else fields
 
 
@@ -46,8 +52,14 @@ class Process:
         fields = _stat(pid) if pid else []
         return Process(pid, int(fields[_START_TICKS])) if fields else None
 
+    def thread_states(self):
+        states = {state for task in _tasks(self.pid) for state in _fields(self.pid, f"task/{task}/stat")[:1]}
+        is_same = _fields(self.pid, "stat")[_START_TICKS:_START_TICKS + 1] == [str(self.start_ticks)]
+        return states if is_same else set()
+
     def alive(self):
-        return Process.of(self.pid) == self
+        """Its first thread may end long before its last, which holds its locks and ports until then."""
+        return bool(self.thread_states() - {"Z", "X"})
 
     def command(self):
         return _read(self.pid, "cmdline")
@@ -124,6 +136,9 @@ def paused(processes):
     for process in processes:
         process.pause()
     try:
+        # Other threads run on until the one that got the signal has had the processor.
+        wait_until("they have stopped", lambda: not any(one.thread_states() & {"R", "S"} for one in processes),
+                   interval_s=0.002)
         yield
     finally:
         for process in processes:
