@@ -2,7 +2,7 @@
 # make demo    the same, then runs a cluster for you to watch
 # make test    the same, then runs the tests
 # make check   builds and tests what differs from BASE (origin/main), with its mutants and its lint
-# make soak    runs the long tests: real processes, mutants, a larger model, a simulated day, many more seeds
+# make soak    runs the long tests: real processes, earlier releases, mutants, a larger model, a simulated day, many more seeds
 # make mutants plants each bug of tests/mutants, and sees a test fail; MUTANTS="NAME..." or MUTANTS="--part 3/8" for some
 # make fuzz    runs each fuzz target for FUZZ_SECONDS
 # make drills  plays three failures at peak, with and without their defence, and plots them
@@ -72,7 +72,8 @@ check: test-programs lint-tools
 
 soak: all test-programs test-tools
 	@scripts/install-packages debootstrap iproute2 nftables systemd-container
-	/usr/bin/python3 -m pytest tests/cluster -m soak -n $(CLUSTERS) -k "not peak"
+	scripts/build-releases build/releases $(JOBS)
+	KEELHOLD_RELEASE=$(CURDIR)/build/releases /usr/bin/python3 -m pytest tests/cluster -m soak -n $(CLUSTERS) -k "not peak"
 	/usr/bin/python3 -m pytest tests/cluster -m soak -k peak
 	for program in build/bin/scenarios build/bin/unit_*; do $$program --gtest_filter='Soak*:*/Soak*' || exit 1; done
 	$(MAKE) mutants

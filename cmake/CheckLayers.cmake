@@ -11,7 +11,7 @@ foreach(folder IN LISTS FOLDERS)
     file(STRINGS ${file} includes REGEX "^#include \"")
     # The frozen copy uses only what can never change.
     foreach(line IN LISTS includes)
-      if(folder STREQUAL "src/format1" AND NOT line MATCHES "\"(base/|format1/|protocol/(result|verifier)\\.hpp)")
+      if(folder STREQUAL "src/format1" AND NOT line MATCHES "\"(base/|format1/|protocol/(result|upgrade|verifier)\\.hpp)")
         message(SEND_ERROR "${file} is frozen, and has ${line}")
       endif()
     endforeach()

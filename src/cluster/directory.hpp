@@ -28,7 +28,9 @@ class ClusterDirectory {
   Path images() const { return root_ / "images"; }
   Path warden_list() const { return root_ / warden_list_name; }
   Path founding_motion() const { return root_ / "founding.motion"; }
+  // In what `upgrade --into` wrote. In a cluster's directory, it is the upgrade to format 2.
   Path upgrade_motion() const { return root_ / "upgrade.motion"; }
+  Path applied_upgrade() const { return root_ / "upgrade-to-3.motion"; }
   // The ledger and the segments that a recovered cluster starts from.
   Path recovered() const { return root_ / "recovered"; }
   // The requests that a recovery found outside any block, and did not execute.
@@ -76,6 +78,7 @@ class ClusterDirectory {
             warden_list(),
             founding_motion(),
             upgrade_motion(),
+            applied_upgrade(),
             recovered(),
             left_out(),
             keys(),

@@ -2,6 +2,7 @@
 
 #include "cluster/deploy.hpp"
 #include "cluster/provision.hpp"
+#include "cluster/upgraded_state.hpp"
 #include "os/disk_files.hpp"
 #include "warden/shell/office.hpp"
 
@@ -75,12 +76,13 @@ Expected<> join_upgraded(const Cluster& cluster, ClusterPlan plan, const std::se
                          const ClusterDirectory& directory) {
   const auto motion = load_signed_upgrade(cluster.id(), upgrade.upgrade_motion());
   KEELHOLD_TRY(motion);
+  KEELHOLD_TRY(load_upgraded_state(std::get<Upgrade>(motion->matter).terms, upgrade));
   const Approval approval = motion->approval();
   const bool is_current =
       list_in_force(cluster, handout.images()).value_or(ImageList{}).version >= approval.list.version;
   KEELHOLD_TRY(
       import_images(cluster, approval, roles, (is_current ? handout : upgrade).images(), directory.images()));
-  KEELHOLD_TRY(store_motion(*motion, directory.upgrade_motion()));
+  KEELHOLD_TRY(store_motion(*motion, directory.applied_upgrade()));
   plan.format = stored_format;
   return store_plan(plan, directory.plan());
 }

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/mirrored_file.hpp"
+#include "protocol/upgrade.hpp"
 #include "protocol/verifier.hpp"
 
 namespace keelhold::format1 {
@@ -25,6 +26,18 @@ struct DiskClaim {
   static constexpr std::string_view domain = "keelhold/disk-claim";
 
   Incarnation incarnation;
+};
+
+struct Format2LogStart {
+  Digest cluster{};
+  Seat seat = 0;
+  Incarnation incarnation;
+  Height executed;
+  bool unfit = false;
+  u32 carried = 0;
+  Digest chain{};
+  PublicKey first_key{};
+  std::vector<u16> witnesses;
 };
 
 struct CheckpointIndex {
@@ -56,6 +69,23 @@ Expected<> check_ends_in_zeros(File& file, u64 offset, u64 size) {
   return failure("it is torn or damaged at byte {}", offset);
 }
 
+Expected<LogRecord> decode_record(ByteView bytes, Format format) {
+  if (format == 1 || bytes.empty() || bytes.front() != LogRecord(LogStart{}).index())
+    return decode_for<LogRecord>(bytes, format);
+  const auto start = decode<Format2LogStart>(bytes.subspan(1));
+  KEELHOLD_TRY(start);
+  const auto& [cluster, seat, incarnation, executed, unfit, carried, chain, first_key, witnesses] = *start;
+  return LogStart{cluster, seat, incarnation, executed, unfit, {}, carried, chain, {first_key}, {witnesses}};
+}
+
+Expected<Incarnation> first_owner(const Cluster& cluster, Seat seat, Files& disk) {
+  const auto file = read_mirrored(disk, "upgrade", mib);
+  if (is_unreadable(file)) return tl::unexpected(file.error());
+  const auto proof = file.and_then([](const Mirrored& read) { return decode<UpgradeProof>(read.contents); });
+  return proof && keelhold::is_authentic(cluster, *proof) ? proof->terms.first_incarnation_of(seat)
+                                                          : first_incarnation;
+}
+
 }  // namespace
 
 std::string segment_name(SegmentNumber number) {
@@ -80,13 +110,15 @@ Expected<Incarnation> read_claim(const Cluster& cluster, Seat seat, Files& disk)
   const auto file = read_mirrored(disk, "lease", mib);
   if (is_unreadable(file)) return tl::unexpected(file.error());
   const auto claim = file.and_then([](const Mirrored& read) { return decode<Endorsement>(read.contents); });
-  if (!claim || claim->seat() != seat) return first_incarnation;
+  if (!claim || claim->seat() != seat) return first_owner(cluster, seat, disk);
   const Incarnation incarnation = claim->lease.terms.incarnation;
-  return Verifier(cluster).is_genuine(*claim, digest_of(DiskClaim{incarnation})) ? incarnation
-                                                                                 : first_incarnation;
+  return Verifier(cluster).is_genuine(*claim, digest_of(DiskClaim{incarnation}))
+             ? incarnation
+             : first_owner(cluster, seat, disk);
 }
 
-Expected<> read_log(Files& disk, u64 number, const std::function<bool(LogRecord&&, std::size_t)>& visit) {
+Expected<> read_log(Files& disk, u64 number, const std::function<bool(LogRecord&&, std::size_t)>& visit,
+                    Format format) {
   const auto read = [&](const std::shared_ptr<File>& file) -> Expected<> {
     const auto size = file->size();
     KEELHOLD_TRY(size);
@@ -105,8 +137,8 @@ Expected<> read_log(Files& disk, u64 number, const std::function<bool(LogRecord&
       if (sha256({ByteView(*raw).first(raw->size() - sizeof(Digest)), *records}) != header.checksum) break;
       for (codec::Reader reader(*records); !reader.at_end();) {
         Bytes bytes;
-        auto record = reader.read(bytes) ? decode<LogRecord>(bytes) : failure("it is cut short");
-        if (!record) return failure("a record in the frame at byte {} is not of format 1", offset);
+        auto record = reader.read(bytes) ? decode_record(bytes, format) : failure("it is cut short");
+        if (!record) return failure("a record in the frame at byte {} is not of format {}", offset, format);
         if (!visit(std::move(*record), bytes.size())) return failure("it was not read to its end");
       }
       salt = header.salt;

@@ -1,6 +1,6 @@
 #pragma once
 
-// Reads the files on a disk of format 1, and changes none. All of them are untrusted.
+// Reads the files on a disk of format 1 or 2, and changes none. All of them are untrusted.
 
 #include <functional>
 
@@ -18,12 +18,14 @@ struct DiskListing {
 
 Expected<DiskListing> list_disk(Files& disk);
 
-// The incarnation that has signed for the disk, or else the first.
+// The incarnation that has signed for the disk, or else the first: of the founding, or of an upgrade to
+// format 2.
 Expected<Incarnation> read_claim(const Cluster& cluster, Seat seat, Files& disk);
 
 // Hands `visit` the records of each good frame with their sizes, until that returns false or a frame is bad.
 // Fails unless the file is whole.
-Expected<> read_log(Files& disk, u64 number, const std::function<bool(LogRecord&&, std::size_t)>& visit);
+Expected<> read_log(Files& disk, u64 number, const std::function<bool(LogRecord&&, std::size_t)>& visit,
+                    Format format = 1);
 
 struct Manifest {
   Height height;

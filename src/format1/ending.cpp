@@ -33,10 +33,26 @@ struct Author {
   auto operator<=>(const Author&) const = default;
 };
 
+// With the key of its first process, since a warden with an old state could make an incarnation twice.
+using Voter = std::pair<Author, PublicKey>;
+
 // Some seats' word that they executed a block.
 struct Claim {
   Block block;
   std::set<Author> authors;
+};
+
+struct HeldLock {
+  Author author;
+  Lock lock;
+  // Otherwise only a witness has it. An intruder on an earlier disk could have planted that witness's folder.
+  bool is_logged = true;
+};
+
+// The newest log file of a replica that has signed for its disk.
+struct OwnLog {
+  VoteMark mark;
+  std::size_t witnesses = 0;
 };
 
 // What one seat's disks have shown, of themselves.
@@ -45,6 +61,7 @@ struct SeatReport {
   bool has_blocks = false;
   Height reach;  // the last block that it says it executed
   std::optional<std::string> flaw;
+  std::optional<std::string> tear;  // why a log was not read to its end
   u64 log_bytes = 0;
   std::size_t checkpoints = 0;
 };
@@ -58,8 +75,13 @@ tl::unexpected<Error> disputed(std::string_view what) {
 
 class Finder {
  public:
-  explicit Finder(const Cluster& cluster)
-      : cluster_(cluster), verifier_(cluster), seats_(cluster.seats()), shown_(cluster.seats()) {}
+  Finder(const Cluster& cluster, const std::multimap<Seat, WitnessCopy>& copies, Format format)
+      : cluster_(cluster),
+        copies_(copies),
+        format_(format),
+        verifier_(cluster),
+        seats_(cluster.seats()),
+        shown_(cluster.seats()) {}
 
   Expected<> read(const ReplicaDisk& disk) {
     const auto listing = list_disk(*disk.files);
@@ -80,6 +102,10 @@ class Finder {
   }
 
   Expected<Ending> finish(const std::multimap<Seat, BayMark>& marks) {
+    for (const auto& [seat, copy] : copies_) {
+      for (const Lock& lock : copy.locks)
+        locks_.emplace(lock.block.height, HeldLock{{seat, copy.incarnation}, lock, false});
+    }
     if (!take_checkpoint())
       return failure("no {} seats have an intact checkpoint in common", cluster_.weak_quorum());
     for (bool goes_on = true; goes_on;) {
@@ -91,6 +117,12 @@ class Finder {
       if (seats_[seat].reach <= state_->header().height) continue;
       return disputed(fmt::format("nothing beyond block {} can be checked, and seat {} claims up to block {}",
                                   state_->header().height, seat, seats_[seat].reach));
+    }
+    for (const auto& [seat, copy] : copies_) {
+      if (copy.reach() <= state_->header().height) continue;
+      return disputed(fmt::format(
+          "the disks end at block {}, and a witness of seat {} knows of block {}, so they may be rolled back",
+          state_->header().height, seat, copy.reach()));
     }
     std::vector<IntactLog> intact;
     std::vector<std::string> flaws;
@@ -114,7 +146,7 @@ class Finder {
     SeatReport& seat = seats_[author.seat];
     std::optional<LogStart> start;
     bool is_foreign = false;
-    const Expected<> whole = read_log(files, number, [&](LogRecord&& record, std::size_t bytes) {
+    const auto take = [&](LogRecord&& record, std::size_t bytes) {
       if (const auto* first = std::get_if<LogStart>(&record); first != nullptr && !start) start = *first;
       is_foreign = !start || start->cluster != cluster_.id() || start->seat != author.seat;
       if (is_foreign) return false;
@@ -124,18 +156,24 @@ class Finder {
       }
       std::visit([&](auto& kind) { keep(author, std::move(kind)); }, record);
       return (seat.log_bytes += bytes) <= max_log_bytes_per_seat;
-    });
-    if (!whole) seat.flaw = is_foreign ? "a disk is another seat's or cluster's" : whole.error().message;
+    };
+    if (const Expected<> whole = read_log(files, number, take, format_); !whole)
+      seat.tear = whole.error().message;
+    if (is_foreign) seat.flaw = "a disk is another seat's or cluster's";
     if (!start || is_foreign) return !is_foreign;
     if (start->unfit || start->carried > 0) seat.flaw = "its log has lost votes";
-    if (start->incarnation == author.incarnation) logs_[author] = std::max(logs_[author], start->mark);
+    if (start->incarnation != author.incarnation) return true;
+    OwnLog& log = logs_[{author, start->first_key.value}];
+    log = {std::max(log.mark, start->mark), start->witnesses.value.size()};
     return true;
   }
 
   void keep(Author author, const LogStart& start) { note_reach(author, start.executed); }
   void keep(Author /*author*/, const Reservation& /*reservation*/) {}
   void keep(Author /*author*/, const EnteredView& /*view*/) {}
-  void keep(Author /*author*/, Batch batch) { batches_.try_emplace(digest_of(batch), std::move(batch)); }
+  void keep(Author /*author*/, Batch batch) {
+    batches_.try_emplace(digest_in(format_, batch), std::move(batch));
+  }
 
   void keep(Author author, OrderingRecord record) {
     std::visit([&](auto& kind) { keep(author, std::move(kind)); }, record);
@@ -144,7 +182,7 @@ class Finder {
   void keep(Author author, const Lock& lock) {
     seats_[author.seat].has_blocks = true;
     for (const Endorsement& vote : lock.prepares) note_seated(vote.seat(), vote.lease.terms.incarnation);
-    locks_.emplace(lock.block.height, std::pair(author, lock));
+    locks_.emplace(lock.block.height, HeldLock{author, lock});
   }
 
   void keep(Author author, const LoggedBlock& logged) {
@@ -202,12 +240,18 @@ class Finder {
         }
         if (piece) pages.insert(pages.end(), piece->begin(), piece->end());
       }
-      state_ = piece ? State::read(cluster_, pages) : std::nullopt;
+      state_ = piece ? State::read(cluster_, pages, format_) : std::nullopt;
       if (!state_) continue;
-      proved_roster_ = state_->header().roster;
+      note_proved_roster();
       return true;
     }
     return false;
+  }
+
+  void note_proved_roster() {
+    proved_roster_.clear();
+    for (Seat seat = 0; seat < cluster_.seats(); ++seat)
+      proved_roster_.emplace_back(Author{seat, state_->header().roster[seat]}, state_->first_key(seat));
   }
 
   // False at the end.
@@ -228,7 +272,7 @@ class Finder {
     const auto batches = state_->gather(claim->block, batches_);
     if (!batches) return false;
     state_->execute(claim->block, *batches);
-    if (is_proved_) proved_roster_ = header.roster;
+    if (is_proved_) note_proved_roster();
     return true;
   }
 
@@ -236,22 +280,27 @@ class Finder {
   // It is followed only if no seat contradicts it, and f + 1 seats hold it or every request in it is signed.
   // Another seat's lock is overruled only by f + 1 that are no older.
   Expected<bool> follow_lock(const Claim* claim) {
-    const std::map<Seat, const Lock*> locks = latest_locks();
+    const std::map<Seat, const HeldLock*> locks = latest_locks();
     if (locks.empty()) return false;
-    const auto view_of = [](const auto& held) { return held.second->view; };
-    const Block& block = std::ranges::max_element(locks, {}, view_of)->second->block;
+    const auto view_of = [](const auto& held) { return held.second->lock.view; };
+    const Block& block = std::ranges::max_element(locks, {}, view_of)->second->lock.block;
     const auto holders_since = [&](View view) {
       std::set<Seat> seats;
-      for (const auto& [seat, lock] : locks) {
-        if (lock->block == block && lock->view >= view) seats.insert(seat);
+      for (const auto& [seat, held] : locks) {
+        if (held->lock.block == block && held->lock.view >= view) seats.insert(seat);
       }
       return seats;
+    };
+    const auto is_proved_since = [&](View view) {
+      std::set<Seat> seats = holders_since(view);
+      std::erase_if(seats, [&](Seat seat) { return !locks.at(seat)->is_logged; });
+      return is_proof(seats);
     };
     const std::set<Seat> holders = holders_since({});
     const std::set<Seat> executors = claim != nullptr ? seats_among(claim->authors) : std::set<Seat>{};
     std::set<Seat> rivals = claim != nullptr && claim->block != block ? executors : std::set<Seat>{};
-    for (const auto& [seat, lock] : locks) {
-      if (lock->block != block && !is_proof(holders_since(lock->view))) rivals.insert(seat);
+    for (const auto& [seat, held] : locks) {
+      if (held->lock.block != block && !is_proved_since(held->lock.view)) rivals.insert(seat);
     }
     if (!rivals.empty()) {
       return disputed(fmt::format("seats {} hold another block {} than the one that seats {} locked", rivals,
@@ -263,7 +312,7 @@ class Finder {
         seats_[seat].flaw = "no disk has the requests of a block that it locked";
       return false;
     }
-    if (!is_proof(holders) && !std::ranges::all_of(*batches, [&](auto* one) { return is_signed(*one); })) {
+    if (!is_proved_since({}) && !std::ranges::all_of(*batches, [&](auto* one) { return is_signed(*one); })) {
       return disputed(fmt::format("block {}, which only seats {} locked, has a request that nobody signed",
                                   block.height, holders));
     }
@@ -278,16 +327,17 @@ class Finder {
   }
 
   bool is_signed(const Batch& batch) const {
-    return std::ranges::all_of(batch.requests, [&](const auto& one) { return is_authentic(cluster_, one); });
+    return std::ranges::all_of(batch.requests,
+                               [&](const auto& one) { return is_authentic(cluster_, one, format_); });
   }
 
-  // Of each seat, for the next height.
-  std::map<Seat, const Lock*> latest_locks() {
-    std::map<Seat, const Lock*> latest;
+  // Of each seat, for the next height. Within a view, its log's comes before its witnesses'.
+  std::map<Seat, const HeldLock*> latest_locks() {
+    std::map<Seat, const HeldLock*> latest;
     for (auto [next, end] = locks_.equal_range(state_->header().height + 1); next != end; ++next) {
-      const auto& [author, lock] = next->second;
-      const bool is_later = !latest.contains(author.seat) || lock.view > latest[author.seat]->view;
-      if (is_later && !was_replaced(author) && is_valid(lock)) latest[author.seat] = &lock;
+      const auto& [author, lock, is_logged] = next->second;
+      const bool is_later = !latest.contains(author.seat) || lock.view > latest[author.seat]->lock.view;
+      if (is_later && !was_replaced(author) && is_valid(lock)) latest[author.seat] = &next->second;
     }
     return latest;
   }
@@ -304,15 +354,37 @@ class Finder {
            });
   }
 
+  std::vector<const WitnessCopy*> copies_of(const Voter& voter) const {
+    std::vector<const WitnessCopy*> found;
+    for (const auto& [seat, copy] : copies_) {
+      if (Voter({seat, copy.incarnation}, copy.first_key) == voter) found.push_back(&copy);
+    }
+    return found;
+  }
+
+  // Two witnesses had each vote before it left, so all but one of them make up for a log that a power cut
+  // tore.
+  bool are_votes_witnessed(const Voter& voter) const {
+    const auto whole =
+        static_cast<std::size_t>(std::ranges::count(copies_of(voter), true, &WitnessCopy::is_whole));
+    return whole > 0 && logs_.contains(voter) && whole + 1 >= logs_.at(voter).witnesses;
+  }
+
   // Only the seated replica voted. A successor may be any distance behind.
   Expected<IntactLog> intact_log(Seat seat, const std::multimap<Seat, BayMark>& marks) const {
     if (seats_[seat].flaw) return failure("{}", *seats_[seat].flaw);
-    const Author author{seat, proved_roster_[seat]};
-    if (!logs_.contains(author) || was_replaced(author))
+    const Voter& voter = proved_roster_[seat];
+    const Author author = voter.first;
+    if (seats_[seat].tear && !are_votes_witnessed(voter)) return failure("{}", *seats_[seat].tear);
+    if (!logs_.contains(voter) || was_replaced(author))
       return failure("the log of incarnation {}, which last held it, is missing", shown_[seat]);
     for (auto [next, end] = marks.equal_range(seat); next != end; ++next) {
-      if (next->second.incarnation == author.incarnation && next->second.mark > logs_.at(author))
+      if (next->second.incarnation == author.incarnation && next->second.mark > logs_.at(voter).mark)
         return failure("its disk is rolled back, and lacks votes that its warden has heard of");
+    }
+    for (const WitnessCopy* copy : copies_of(voter)) {
+      if (copy->executed > seats_[seat].reach)
+        return failure("its disk is rolled back, and lacks blocks that its witnesses have heard of");
     }
     // A copy of first disks looks intact, although the replicas that served wrote to others.
     const auto blank =
@@ -320,42 +392,46 @@ class Finder {
     if (!seats_[seat].has_blocks && std::ranges::any_of(seats_, &SeatReport::has_blocks) &&
         static_cast<std::size_t>(blank) > cluster_.f())
       return failure("its log has no block, although the cluster has served");
-    return IntactLog{seat, author.incarnation, logs_.at(author)};
+    return IntactLog{seat, author.incarnation, logs_.at(voter).mark};
   }
 
   const Cluster& cluster_;
+  const std::multimap<Seat, WitnessCopy>& copies_;
+  Format format_;
   Verifier verifier_;
   std::vector<SeatReport> seats_;
-  Roster shown_;                     // the latest incarnations that any checkpoint or lock shows seated
-  std::map<Author, VoteMark> logs_;  // those by the replica that has signed for their disk
+  Roster shown_;  // the latest incarnations that any checkpoint or lock shows seated
+  std::map<Voter, OwnLog> logs_;
   std::map<Manifest, std::multimap<Author, CheckpointFile>> checkpoints_;
   std::map<Height, std::map<Digest, Claim>> claims_;
-  std::multimap<Height, std::pair<Author, Lock>> locks_;
+  std::multimap<Height, HeldLock> locks_;
   Batches batches_;
   std::optional<State> state_;
-  bool is_proved_ = true;  // f + 1 seats agree on all that leads to `state_`
-  Roster proved_roster_;   // of the last state of which that was so
+  bool is_proved_ = true;             // f + 1 seats agree on all that leads to `state_`
+  std::vector<Voter> proved_roster_;  // of the last state of which that was so
 };
 
 }  // namespace
 
 Expected<Ending> find_ending(const Cluster& cluster, const std::vector<ReplicaDisk>& disks,
-                             const std::multimap<Seat, BayMark>& marks) {
-  Finder finder(cluster);
+                             const std::multimap<Seat, BayMark>& marks,
+                             const std::multimap<Seat, WitnessCopy>& copies, Format format) {
+  Finder finder(cluster, copies, format);
   for (const ReplicaDisk& disk : disks) KEELHOLD_TRY(finder.read(disk));
   return finder.finish(marks);
 }
 
-Expected<Height> last_executed(Files& disk) {
+Expected<Height> last_executed(Files& disk, Format format) {
   const auto listing = list_disk(disk);
   KEELHOLD_TRY(listing);
   Height last{listing->checkpoints.empty() ? 0 : listing->checkpoints.back()};
   for (const u64 number : listing->logs) {
-    const Expected<> whole = read_log(disk, number, [&](LogRecord&& record, std::size_t /*bytes*/) {
+    const auto take = [&](LogRecord&& record, std::size_t /*bytes*/) {
       if (const auto* start = std::get_if<LogStart>(&record)) last = std::max(last, start->executed);
       if (const auto* logged = std::get_if<LoggedBlock>(&record)) last = std::max(last, logged->block.height);
       return true;
-    });
+    };
+    const Expected<> whole = read_log(disk, number, take, format);
     if (is_unreadable(whole)) return tl::unexpected(whole.error());
   }
   return last;

@@ -1,7 +1,7 @@
 #pragma once
 
-// Finds where a stopped cluster of format 1 ended, from disks of which any f seats' may be an attacker's or
-// rolled back.
+// Finds where a stopped cluster of format 1 or 2 ended, from disks of which any f seats' may be an attacker's
+// or rolled back.
 //
 // No signature covers a state, so a checkpoint is believed only from f + 1 seats. The block at each later
 // height is the one that f + 1 seats executed, or else the one locked in the latest view, as in a view
@@ -10,6 +10,7 @@
 
 #include "format1/disk.hpp"
 #include "format1/seat_files.hpp"
+#include "format1/witness_copies.hpp"
 
 namespace keelhold::format1 {
 
@@ -31,11 +32,13 @@ struct Ending {
   std::vector<std::string> flaws;  // of the other logs that were given
 };
 
-// `marks` are what each seat's warden and agents remember, as far as those are at hand.
+// `marks` are what each seat's warden and agents remember, as far as those are at hand. Format 2 has its
+// witnesses' `copies` instead.
 Expected<Ending> find_ending(const Cluster& cluster, const std::vector<ReplicaDisk>& disks,
-                             const std::multimap<Seat, BayMark>& marks);
+                             const std::multimap<Seat, BayMark>& marks,
+                             const std::multimap<Seat, WitnessCopy>& copies = {}, Format format = 1);
 
 // The last block that the disk says it has executed. A torn or damaged log is read as far as it is good.
-Expected<Height> last_executed(Files& disk);
+Expected<Height> last_executed(Files& disk, Format format = 1);
 
 }  // namespace keelhold::format1

@@ -163,6 +163,34 @@ bool perform(Ledger& ledger, const SetTime& set, Entry& entry) {
   return true;
 }
 
+void add_peak(Journal& journal, u64 segments, Digest root) {
+  for (; journal.peaks.contains(segments); segments *= 2)
+    root = merkle_parent(journal.peaks.extract(segments).mapped(), root);
+  journal.peaks[segments] = root;
+}
+
+void add_segment(Journal& journal, const Digest& root) {
+  journal.segment_roots.append(root);
+  add_peak(journal, 1, root);
+}
+
+bool read_segment_roots(codec::Reader& pages, SegmentNumber sealed, Journal& journal) {
+  for (Digest root{}; journal.segments() < sealed && pages.read(root);) add_segment(journal, root);
+  return journal.segments() == sealed;
+}
+
+// The oldest comes first. Each is over the largest power of the fan-out that fits.
+bool read_open_pages(codec::Reader& pages, SegmentNumber sealed, Journal& journal) {
+  const int fan_bits = std::min(8, std::countr_zero(journal.segment_entries) / 2);
+  for (Digest root{}; journal.paged < sealed && pages.read(root);) {
+    const u64 segments = u64{1} << ((std::bit_width(sealed - journal.paged) - 1) / fan_bits * fan_bits);
+    journal.open_pages.push_back(root);
+    journal.paged += segments;
+    add_peak(journal, segments, root);
+  }
+  return journal.paged == sealed;
+}
+
 }  // namespace
 
 MerkleTree tree_of(ByteView entries) {
@@ -173,7 +201,9 @@ MerkleTree tree_of(ByteView entries) {
 }
 
 Digest Journal::root() const {
-  return tail.empty() ? segment_roots.root() : segment_roots.root(segment_roots.size(), tail_tree.root());
+  std::optional<Digest> rest = tail.empty() ? std::nullopt : std::optional(tail_tree.root());
+  for (const auto& [segments, peak] : peaks) rest = rest ? merkle_parent(peak, *rest) : peak;
+  return rest.value_or(tail_tree.root());
 }
 
 Position Journal::append(const Entry& entry) {
@@ -181,13 +211,13 @@ Position Journal::append(const Entry& entry) {
   append_encoded(tail, entry);
   tail_tree.append(digest_of(entry));
   if (tail_tree.size() == segment_entries) {
-    sealed[segment_roots.size()] = std::exchange(tail, {});
-    segment_roots.append(std::exchange(tail_tree, {}).root());
+    sealed[segments()] = std::exchange(tail, {});
+    add_segment(*this, std::exchange(tail_tree, {}).root());
   }
   return position;
 }
 
-std::optional<Ledger> Ledger::read(u64 segment_entries, codec::Reader& pages) {
+std::optional<Ledger> Ledger::read(u64 segment_entries, codec::Reader& pages, Format format) {
   Contents contents;
   Ledger ledger{.journal = {segment_entries}};
   if (!pages.read(contents) || !read_rows(pages, contents.accounts, ledger.accounts) ||
@@ -201,11 +231,10 @@ std::optional<Ledger> Ledger::read(u64 segment_entries, codec::Reader& pages) {
       if ((ring[id % id_window / 8] >> (id % 8) & 1) != 0) spent.insert(id);
     }
   }
-  std::vector<Digest> roots;
-  if (!read_rows(pages, contents.journal_size / segment_entries, roots) ||
+  const auto read_roots = format == 1 ? read_segment_roots : read_open_pages;
+  if (!read_roots(pages, contents.journal_size / segment_entries, ledger.journal) ||
       pages.rest().size() != contents.journal_size % segment_entries * Entry::encoded_bytes)
     return std::nullopt;
-  for (const Digest& root : roots) ledger.journal.segment_roots.append(root);
   ledger.journal.tail.assign(pages.rest().begin(), pages.rest().end());
   ledger.journal.tail_tree = tree_of(ledger.journal.tail);
   ledger.money = contents.money;

@@ -14,12 +14,18 @@ MerkleTree tree_of(ByteView entries);
 
 struct Journal {
   u64 segment_entries = 0;
-  MerkleTree segment_roots;
+  MerkleTree segment_roots;               // of those from `paged` on
   Bytes tail;                             // the entries after the last sealed segment
   MerkleTree tail_tree;                   // over those
   std::map<SegmentNumber, Bytes> sealed;  // since the checkpoint
+  // A checkpoint of format 2 has only the top of the tree over its segments: the roots in its open pages.
+  SegmentNumber paged = 0;
+  std::vector<Digest> open_pages;
+  // Of the largest whole subtrees over all sealed segments, by their number of segments.
+  std::map<u64, Digest> peaks;
 
-  u64 size() const { return segment_roots.size() * segment_entries + tail_tree.size(); }
+  SegmentNumber segments() const { return paged + segment_roots.size(); }
+  u64 size() const { return segments() * segment_entries + tail_tree.size(); }
   Digest root() const;
   Position append(const Entry& entry);
 };
@@ -53,7 +59,7 @@ struct Ledger {
   u64 era = 0;
 
   // Reads the ledger's part of a checkpoint's pages.
-  static std::optional<Ledger> read(u64 segment_entries, codec::Reader& pages);
+  static std::optional<Ledger> read(u64 segment_entries, codec::Reader& pages, Format format);
 
   std::vector<OperationResult> execute(const GatewayOrder& order, Time time);
   OperationResult execute(const OperatorOrder& order, Time time);

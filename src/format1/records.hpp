@@ -1,8 +1,9 @@
 #pragma once
 
-// What the release 607c68a6 wrote into its logs and checkpoints.
+// What the releases 607c68a6 (format 1) and 2f7ca2cf (format 2) wrote into their logs and checkpoints. Format
+// 2 kept the ledger, the entries and the ordering of format 1, and differs only where that is said.
 //
-// This folder is a frozen copy of as much of that release as it takes to read what it stored. Only the
+// This folder is a frozen copy of as much of those releases as it takes to read what they stored. Only the
 // upgrade links it. Its types and constants describe files that exist, so they are never changed, and it uses
 // only those parts of today's code whose bytes can never change either: the codec, hashes, the genesis file,
 // leases and block headers.
@@ -10,6 +11,15 @@
 #include "protocol/result.hpp"
 
 namespace keelhold::format1 {
+
+// 1 or 2. It takes the place of a link's version in the codec, so a `Since<2, T>` is stored and hashed.
+using Format = codec::Version;
+
+// For a value that may hold such a field.
+template <class T>
+Digest digest_in(Format format, const T& value) {
+  return digest_of_encoding(T::domain, encode_for(value, format));
+}
 
 using Reference = std::array<u8, 16>;
 using Nonce = std::array<u8, 16>;
@@ -111,6 +121,7 @@ struct HandoverOrder {
   Seat seat = 0;
   Incarnation from;
   Incarnation to;
+  Since<2, PublicKey> first_key;  // of the first process of `to`. No disk that another began ever voted
 };
 
 struct HandoverRequest {
@@ -203,9 +214,11 @@ struct LogStart {
   Incarnation incarnation;
   Height executed;
   bool unfit = false;  // it may have cast votes that no log holds
-  VoteMark mark;       // where the file before ended
+  VoteMark mark;       // where the file before ended. Format 2 stored none
   u32 carried = 0;     // so many ordering records are copies, and do not move the mark
   Digest chain{};
+  Since<2, PublicKey> first_key;
+  Since<2, std::vector<u16>> witnesses;
 };
 
 struct Extent {

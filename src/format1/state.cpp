@@ -28,10 +28,10 @@ struct Result {
   std::vector<OperationResult> operations;
 };
 
-Digest digest_of_request(const Request& request) {
+Digest digest_of_request(const Request& request, Format format) {
   if (const auto* signed_order = std::get_if<OperatorRequest>(&request))
     return digest_of(Submission{digest_of(signed_order->order), signed_order->nonce});
-  return std::visit([](const auto& kind) { return digest_of(kind.order); }, request);
+  return std::visit([&](const auto& kind) { return digest_in(format, kind.order); }, request);
 }
 
 Tip tip_in(const std::vector<Tip>& tips, LaneId lane) {
@@ -41,10 +41,10 @@ Tip tip_in(const std::vector<Tip>& tips, LaneId lane) {
 
 }  // namespace
 
-std::optional<State> State::read(const Cluster& cluster, ByteView pages) {
-  State state(cluster);
+std::optional<State> State::read(const Cluster& cluster, ByteView pages, Format format) {
+  State state(cluster, format);
   Chain& chain = state.chain_;
-  codec::Reader reader(pages);
+  codec::Reader reader(pages, codec::Reader(pages).memory_left(), format);
   if (!reader.read(chain) || chain.header.roster.size() != cluster.seats() ||
       chain.handovers.size() != cluster.seats())
     return std::nullopt;
@@ -55,7 +55,7 @@ std::optional<State> State::read(const Cluster& cluster, ByteView pages) {
   for (u64 index = 0; index < std::min(chain.recent_outcomes_written, outcomes_kept); ++index) {
     if (!reader.read(state.recent_outcomes_[index])) return std::nullopt;
   }
-  auto ledger = Ledger::read(cluster.segment_entries(), reader);
+  auto ledger = Ledger::read(cluster.segment_entries(), reader, format);
   if (!ledger) return std::nullopt;
   state.ledger_ = std::move(*ledger);
   return state;
@@ -93,7 +93,7 @@ void State::execute(const Block& block, const std::vector<const Batch*>& batches
   MerkleTree results;
   for (const Batch* batch : batches) {
     for (const Request& request : batch->requests) {
-      const Digest digest = digest_of_request(request);
+      const Digest digest = digest_of_request(request, format_);
       results.append(digest_of(Result{digest, execute(request, digest, block_time)}));
     }
   }
@@ -176,12 +176,12 @@ Outcome State::hand_over(const HandoverOrder& order, Time block_time) {
   if (!begins_term && block_time < last.time + cluster_->genesis().min_handover_gap &&
       header.height < last.height + handover_gap_blocks)
     return Outcome::too_early;
-  last = {block_time, header.height};
+  last = {block_time, header.height, order.first_key};
   header.roster[order.seat] = order.to;
   return Outcome::ok;
 }
 
-bool is_authentic(const Cluster& cluster, const Request& request) {
+bool is_authentic(const Cluster& cluster, const Request& request, Format format) {
   const Genesis& genesis = cluster.genesis();
   return std::visit(
       Overloaded{
@@ -204,7 +204,7 @@ bool is_authentic(const Cluster& cluster, const Request& request) {
               return false;
             const Appointment warden = warden_of(cluster, kind.wardens.list, kind.order.seat);
             return term_of(kind.order.to) == warden.term &&
-                   cluster.verify(warden.key, digest_of(kind.order), kind.signature);
+                   cluster.verify(warden.key, digest_in(format, kind.order), kind.signature);
           }},
       request);
 }

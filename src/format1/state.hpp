@@ -1,6 +1,6 @@
 #pragma once
 
-// The replicated state of format 1. Executing a block gives the very header that 607c68a6 gave.
+// The replicated state of formats 1 and 2. Executing a block gives the very header that their releases gave.
 
 #include "format1/ledger.hpp"
 
@@ -11,11 +11,13 @@ struct EpochTerms {
   Height start;
   Roster roster;
   Seat first_leader = 0;
+  Since<2, std::vector<PublicKey>> first_keys;
 };
 
 struct LastHandover {
   Time time;
   Height height;
+  Since<2, PublicKey> first_key;
 };
 
 // A checkpoint's first page. Replaying keeps only the header, the terms, the tips and the handovers current.
@@ -38,13 +40,15 @@ using Batches = std::map<Digest, Batch>;
 class State {
  public:
   // From a checkpoint's pages, back to back.
-  static std::optional<State> read(const Cluster& cluster, ByteView pages);
+  static std::optional<State> read(const Cluster& cluster, ByteView pages, Format format = 1);
 
   // The batches that the next block takes in, in order of execution. Nothing if one is missing.
   std::optional<std::vector<const Batch*>> gather(const Block& block, const Batches& known) const;
   void execute(const Block& block, const std::vector<const Batch*>& batches);
 
   const BlockHeader& header() const { return chain_.header; }
+  // Of the first process of the incarnation in the roster. Zero for a first disk, and in format 1.
+  const PublicKey& first_key(Seat seat) const { return chain_.handovers[seat].first_key.value; }
   Ledger& ledger() { return ledger_; }
   const Ledger& ledger() const { return ledger_; }
 
@@ -56,7 +60,7 @@ class State {
     u64 outcomes_at = ~u64{0};  // which stands for all `ok`
   };
 
-  explicit State(const Cluster& cluster) : cluster_(&cluster) {}
+  State(const Cluster& cluster, Format format) : cluster_(&cluster), format_(format) {}
 
   std::vector<OperationResult> execute(const Request& request, const Digest& digest, Time block_time);
   void remember_or_repeat(const GatewayOrder& order, const Digest& digest,
@@ -64,6 +68,7 @@ class State {
   Outcome hand_over(const HandoverOrder& order, Time block_time);
 
   const Cluster* cluster_;
+  Format format_;
   Chain chain_;
   std::map<u64, RecentRequest> recent_;  // by slot
   Bytes recent_outcomes_;                // a ring
@@ -71,6 +76,6 @@ class State {
 };
 
 // Within limits, and signed by whom it claims.
-bool is_authentic(const Cluster& cluster, const Request& request);
+bool is_authentic(const Cluster& cluster, const Request& request, Format format = 1);
 
 }  // namespace keelhold::format1

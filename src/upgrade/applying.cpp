@@ -6,6 +6,7 @@
 
 #include "base/mirrored_file.hpp"
 #include "cluster/first_store.hpp"
+#include "cluster/upgraded_state.hpp"
 #include "execution/state_machine.hpp"
 #include "host/disks.hpp"
 #include "host/warden_record.hpp"
@@ -13,11 +14,11 @@
 #include "os/disk_files.hpp"
 #include "os/movable.hpp"
 #include "os/threads.hpp"
-#include "storage/checkpoint_file.hpp"
 #include "storage/first_disk.hpp"
 #include "upgrade/default_notes.hpp"
 #include "upgrade/home_census.hpp"
 #include "upgrade/proposal.hpp"
+#include "upgrade/staleness.hpp"
 #include "warden/shell/office.hpp"
 #include "witness/copy_files.hpp"
 #include "witness/shell/run.hpp"
@@ -28,12 +29,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// In each home. It holds the digest of the terms.
-constexpr const char* mark_name = "upgraded";
+constexpr FormatLine current_line{UpgradeStage::current, stored_format};
 // For 2^27 segments, or 750 TB of journal.
 constexpr std::size_t max_roots_bytes = 4096 * mib;
 constexpr std::string_view for_missing_segments =
-    "mount or copy the disks of other vault hosts, and name them with --vault. If f+1 other seats' stores "
+    "mount or copy the disks or stores of other vault hosts, and name them with --vault. If f+1 other seats' "
+    "stores "
     "are "
     "whole, --ignore-seat leaves this one to be fetched from them";
 
@@ -41,16 +42,22 @@ Expected<> sync_names(const fs::path& folder) {
   return open_disk_files(folder).and_then([](const auto& files) { return files->sync_names(); });
 }
 
-fs::path gathering_folder(const fs::path& home) {
-  return home / fmt::format("{}{}", before_upgrade_name, partial_suffix);
+// An upgrade to format 2 may have left its own files in before-upgrade/.
+fs::path kept_folder(const fs::path& home, format1::Format format) {
+  return format == 1 ? home / before_upgrade_name
+                     : home / before_upgrade_name / fmt::format("format-{}", format);
+}
+
+fs::path gathering_folder(const fs::path& home, format1::Format format) {
+  return kept_folder(home, format) += partial_suffix;
 }
 
 // Afterwards before-upgrade/ has the old files with these names, and `home` has none. Once that folder has
 // its name, whatever else bears one of them is what an interrupted run has written.
-Expected<> set_aside(const fs::path& home, const std::vector<std::string>& names) {
-  const fs::path kept = home / before_upgrade_name;
+Expected<> set_aside(const fs::path& home, format1::Format format, const std::vector<std::string>& names) {
+  const fs::path kept = kept_folder(home, format);
   if (!fs::exists(kept)) {
-    const fs::path gathering = gathering_folder(home);
+    const fs::path gathering = gathering_folder(home, format);
     KEELHOLD_TRY(sync_names(gathering));
     for (const std::string& name : names) {
       if (fs::exists(home / name)) fs::rename(home / name, gathering / name);
@@ -59,7 +66,7 @@ Expected<> set_aside(const fs::path& home, const std::vector<std::string>& names
     KEELHOLD_TRY(sync_names(home));
     fs::rename(gathering, kept);
   }
-  KEELHOLD_TRY(sync_names(home));
+  KEELHOLD_TRY(sync_names(kept.parent_path()));
   for (const std::string& name : names) fs::remove_all(home / name);
   return {};
 }
@@ -92,19 +99,20 @@ Expected<> give_to_owner_of(const fs::path& home, const fs::path& tree) {
 class Applier {
  public:
   Applier(const Cluster& cluster, const Motion& motion, const ClusterDirectory& handout,
-          const ClusterDirectory& directory, const std::vector<Home>& homes)
+          const ClusterDirectory& directory, const std::vector<Home>& homes, format1::Format format)
       : cluster_(cluster),
         motion_(motion),
         terms_(std::get<Upgrade>(motion.matter).terms),
         handout_(handout),
         directory_(directory),
-        homes_(homes) {}
+        homes_(homes),
+        format_(format) {}
 
   Expected<> run(const ApplyingChoices& choices) {
     KEELHOLD_TRY(check_handout());
     KEELHOLD_TRY(check_no_home_is_missing(cluster_, directory_, homes_));
     for (const Home& home : homes_) {
-      if (needs_converting(home)) due_.insert(&home);
+      if (needs_converting(home, directory_, motion_)) due_.insert(&home);
       if (const auto checked = check_home(home, choices.ignored.contains(home.seat)); !checked)
         return in_context(home.path.string(), checked.error());
     }
@@ -112,41 +120,30 @@ class Applier {
     const auto default_books = read_default_notes(cluster_, directory_);
     KEELHOLD_TRY(default_books);
     remove_leftovers_of(directory_.root() / default_books_name);
-    for (const fs::path& file : {directory_.plan(), directory_.upgrade_motion()}) remove_leftovers_of(file);
+    for (const fs::path& file : {directory_.plan(), directory_.applied_upgrade()}) remove_leftovers_of(file);
     for (const Home& home : homes_) {
-      for (const fs::path& file : {home.config_file, home.path / mark_name}) remove_leftovers_of(file);
+      for (const fs::path& file : {home.config_file, home.path / upgrade_mark_name})
+        remove_leftovers_of(file);
     }
-    if (fs::exists(directory_.plan())) KEELHOLD_TRY(set_stage(directory_.plan(), UpgradeStage::fenced));
-    for (const Home& home : homes_) KEELHOLD_TRY(set_stage(home.config_file, UpgradeStage::fenced));
-    if (!fs::exists(directory_.upgrade_motion())) {
-      KEELHOLD_TRY(set_aside(directory_.root(), {directory_.images().filename()}));
+    KEELHOLD_TRY(fence());
+    if (!fs::exists(directory_.applied_upgrade())) {
+      KEELHOLD_TRY(set_aside(directory_.root(), format_, {directory_.images().filename()}));
       KEELHOLD_TRY(
           import_images(cluster_, motion_.approval(), roles(), handout_.images(), directory_.images()));
       // Only a trial has the gateways' keys. Any other directory cannot know the default books.
       if (fs::exists(directory_.gateway_keys()))
         KEELHOLD_TRY(store_default_books(directory_.root(), *default_books));
-      KEELHOLD_TRY(store_motion(motion_, directory_.upgrade_motion()));
+      KEELHOLD_TRY(store_motion(motion_, directory_.applied_upgrade()));
     }
     KEELHOLD_TRY(fill_stores());
     for (const Home& home : homes_) {
       if (is_due(home)) KEELHOLD_TRY(convert(home));
     }
     for (const Home& home : homes_) KEELHOLD_TRY(finish(home));
-    return fs::exists(directory_.plan()) ? set_stage(directory_.plan(), UpgradeStage::current) : Expected<>{};
+    return fs::exists(directory_.plan()) ? write_format_line(directory_.plan(), current_line) : Expected<>{};
   }
 
  private:
-  // Anybody can write a line `format`, so that alone does not show that this release made the home.
-  bool needs_converting(const Home& home) {
-    if (!is_in_use(home) || fs::exists(home.path / mark_name)) return false;
-    if (home.stage != UpgradeStage::current || !fs::exists(directory_.upgrade_motion())) return true;
-    const auto approval =
-        folders_.open(home.path)
-            .and_then([](Files* files) { return read_mirrored(*files, approval_memory, mib); })
-            .and_then([](const Mirrored& file) { return decode<Approval>(file.contents); });
-    return approval && approval->list.version < motion_.approval().list.version;
-  }
-
   bool is_due(const Home& home) const { return due_.contains(&home); }
 
   // As in `join`: where no host runs, tools may need every program.
@@ -182,11 +179,8 @@ class Applier {
   Expected<> check_handout() {
     const auto files = folders_.open(handout_.root());
     KEELHOLD_TRY(files);
-    const auto file = CheckpointFile::open(**files, terms_.first_height());
-    auto pages = file.and_then(&CheckpointFile::read_pages);
-    if (!pages || file->name().manifest != terms_.checkpoint)
-      return failure("{} lacks the checkpoint that its motion names: copy it again",
-                     handout_.root().string());
+    auto pages = load_upgraded_state(terms_, handout_);
+    KEELHOLD_TRY(pages);
     pages_ = std::move(*pages);
     const auto state = StateMachine::restore(cluster_, pages_);
     if (!state) return failure("another release wrote {}: install that one here", handout_.root().string());
@@ -197,12 +191,12 @@ class Applier {
         return failure("{} has a damaged {}: copy it again", handout_.root().string(),
                        format1::segment_name(number));
     }
-    if (!fs::exists(directory_.upgrade_motion()))
+    if (!fs::exists(directory_.applied_upgrade()))
       return check_runnable(motion_.approval().list, handout_.images());
-    const auto earlier = load_signed_upgrade(cluster_.id(), directory_.upgrade_motion());
+    const auto earlier = load_signed_upgrade(cluster_.id(), directory_.applied_upgrade());
     KEELHOLD_TRY(earlier);
     if (earlier->approval().subject() == motion_.approval().subject()) return {};
-    return failure("another upgrade has been applied here: see {}", directory_.upgrade_motion().string());
+    return failure("another upgrade has been applied here: see {}", directory_.applied_upgrade().string());
   }
 
   Expected<> read_roots(Files& handout, const OpenPages& signed_for) {
@@ -215,30 +209,47 @@ class Applier {
                    segment_roots_name);
   }
 
-  bool is_first_vault_host(const Home& home) const {
-    return home.is_host_of(Role::vault) && number_of(std::get<AgentConfig>(home.config)).value() ==
-                                               settings_of(home.seat)->first_vault_host();
+  // Where the home's old files are, however far an earlier run has moved them.
+  std::vector<fs::path> old_places(const Home& home) const {
+    if (fs::exists(kept_folder(home.path, format_))) return {kept_folder(home.path, format_)};
+    if (fs::exists(gathering_folder(home.path, format_)))
+      return {gathering_folder(home.path, format_), home.path};
+    return {home.path};
   }
 
-  // A vault could fetch what its store lacks. But every seat spread its shards over its hosts in the same
-  // way, so all their first hosts may lack the same segments.
+  // A vault of format 2 may have moved on from the first, to a host with a store of its own.
+  bool has_seats_store(const Home& home) {
+    if (!home.is_host_of(Role::vault)) return false;
+    const WardenSettings& settings = *settings_of(home.seat);
+    HostId host = settings.first_vault_host();
+    for (const fs::path& place : old_places(home)) {
+      const auto state = folders_.open(place).and_then(
+          [&](Files* files) { return format1::read_known_state(*files, cluster_.id(), format_); });
+      if (state && *state && !settings.shared_store) host = (*state)->last_vault_host.value_or(host);
+    }
+    return number_of(std::get<AgentConfig>(home.config)).value() == host;
+  }
+
+  // A vault could fetch what its store lacks. But all seats may lack the same segments: those that only
+  // replicas held, and in format 1 those of the shards on other hosts.
   Expected<> find_segments(const ApplyingChoices& choices) {
     std::vector<fs::path> sources = choices.vault_disks;
-    for (const fs::path& named : sources) {
-      if (!fs::is_directory(named)) return failure("--vault: {} is not a directory", named.string());
-    }
     for (const Home& home : homes_) {
-      if (choices.ignored.contains(home.seat) || !std::holds_alternative<AgentConfig>(home.config)) continue;
-      for (const fs::path& place : {home.path, gathering_folder(home.path), home.path / before_upgrade_name})
-        sources.push_back(place / "disks");
-      if (is_due(home) && is_first_vault_host(home)) store_fillers_.push_back(&home);
+      const auto* host = std::get_if<AgentConfig>(&home.config);
+      if (choices.ignored.contains(home.seat) || host == nullptr) continue;
+      for (const fs::path& place : old_places(home)) sources.push_back(place / "disks");
+      const bool had_store = format_ == 2 && host->role == Role::vault;
+      if (had_store) sources.push_back(host->store);
+      if (!is_due(home) || !has_seats_store(home)) continue;
+      store_fillers_.push_back(&home);
+      // Replicas dropped the first segment only once it was stored.
+      const bool was_filled = had_store && !roots_.empty() && !segments_.numbers().contains(0);
+      if (was_filled && !is_store_with_segments(host->store) && choices.vault_disks.empty())
+        return failure("the store {} is empty: mount it, or name another with --vault to fill it",
+                       host->store.string());
     }
     if (store_fillers_.empty()) return {};
-    for (const fs::path& source : sources) {
-      const auto disks = folders_.disks_under(source);
-      KEELHOLD_TRY(disks);
-      for (Files* disk : *disks) KEELHOLD_TRY(segments_.add(*disk));
-    }
+    for (const fs::path& source : sources) KEELHOLD_TRY(segments_.add(source, folders_));
     for (SegmentNumber number = 0; number < roots_.size(); ++number) KEELHOLD_TRY(read_segment(number));
     return {};
   }
@@ -268,7 +279,6 @@ class Applier {
     return {};
   }
 
-  // If the old release has run since its disks were copied, the motion may lack transfers that it confirmed.
   Expected<> check_home(const Home& home, bool is_ignored) {
     if (!is_due(home)) return {};
     if (const auto* host = std::get_if<AgentConfig>(&home.config)) {
@@ -278,71 +288,46 @@ class Applier {
     } else if (!fs::exists(home.path / "key") && !fs::exists(home.path / unused_key_name)) {
       return failure("put its key back. If that warden does not run here, leave only its warden.toml");
     }
-    if (const auto movable = check_movable(home.path / "disks"); !movable)
-      return failure("{}: put a plain copy in its place", movable.error().message);
-    for (const fs::path& aside : {gathering_folder(home.path), home.path / before_upgrade_name}) {
+    if (has_strange_mark(home))
+      return failure("its file `{}` is damaged, or from another upgrade", upgrade_mark_name);
+    for (const fs::path& folder : {home.path / "disks", witness_directory(home.path)}) {
+      if (const auto movable = check_movable(folder); !movable)
+        return failure("{}: put a plain copy in its place", movable.error().message);
+    }
+    for (const fs::path& aside : {gathering_folder(home.path, format_), kept_folder(home.path, format_)}) {
       if (!fs::exists(aside)) continue;
       // Files move only once the motion is stored, and check_handout() has found this one to be the same.
-      if (home.stage == UpgradeStage::fenced && fs::exists(directory_.upgrade_motion())) return {};
-      return failure("{} is in the way: move it elsewhere", aside.filename().string());
+      if (home.line.stage == UpgradeStage::fenced && fs::exists(directory_.applied_upgrade())) return {};
+      return failure("{} is in the way: move it elsewhere", aside.lexically_relative(home.path).string());
     }
     // It joined after the upgrade, so it has no mark. To convert it would forget votes.
     const auto copies = folders_.open(witness_directory(home.path)).and_then([](Files* folder) {
       return CopyFiles::slots(*folder);
     });
-    if (copies && !copies->empty())
+    if ((format_ == 1 && copies && !copies->empty()) ||
+        approved_version(home) >= motion_.approval().list.version)
       return failure("this release has run there: put `format = {}` back into its agent.toml", stored_format);
     const auto files = folders_.open(home.path);
     KEELHOLD_TRY(files);
-    KEELHOLD_TRY(format1::read_warden_state(**files));
+    KEELHOLD_TRY(format1::read_warden_state(**files, format_));
     KEELHOLD_TRY(format1::read_witnessed_wardens(**files));
-    if (is_ignored) return {};
-    KEELHOLD_TRY(check_marks(home.seat, **files));
-    if (home.is_host_of(Role::replica)) KEELHOLD_TRY(check_disks(home));
-    return check_seated(home.seat, **files);
+    return is_ignored ? Expected<>{} : check_not_stale(cluster_, terms_, home, format_);
   }
 
-  // A mark is overwritten when its bay is used again, so after enough rebuilds only this shows a later run.
-  // A successor that was merely started or offered proves nothing: the stop may have come in a handover.
-  Expected<> check_seated(Seat seat, Files& home) const {
-    const auto seated = format1::read_seated(home, cluster_.id());
-    KEELHOLD_TRY(seated);
-    if (*seated <= terms_.last.roster[seat]) return {};
-    return failure(
-        "the motion ends with incarnation {} in seat {}, which has since been rebuilt as {}. If the old "
-        "release has run since the disks were copied, the motion must not be applied anywhere",
-        terms_.last.roster[seat], seat, *seated);
+  // The upgrade to format 2 left a mark too, which goes with the old files. Any other may be this one's,
+  // damaged.
+  bool has_strange_mark(const Home& home) const {
+    if (!fs::exists(home.path / upgrade_mark_name)) return false;
+    const auto earlier = load_signed_upgrade(cluster_.id(), directory_.upgrade_motion());
+    return !earlier || !has_mark_of(home, *earlier);
   }
 
-  // They reach the wardens and hosts that have no old disk to compare.
-  Expected<> check_marks(Seat seat, Files& home) const {
-    const auto log = std::ranges::find(terms_.logs, seat, &UpgradedLog::seat);
-    if (log == terms_.logs.end()) return {};
-    const auto marks = format1::read_marks(home);
-    KEELHOLD_TRY(marks);
-    for (const format1::BayMark& one : *marks) {
-      if (one.incarnation != log->incarnation || one.mark <= format1::VoteMark{log->file, log->records})
-        continue;
-      return failure(
-          "its marks show votes of seat {} that the motion's copy of its disk lacks. If the old release has "
-          "run "
-          "since that was made, the motion must not be applied anywhere",
-          seat);
-    }
-    return {};
-  }
-
-  Expected<> check_disks(const Home& home) {
-    const auto disks = folders_.disks_under(home.path / "disks");
-    KEELHOLD_TRY(disks);
-    for (Files* disk : *disks) {
-      const auto executed = format1::last_executed(*disk);
-      KEELHOLD_TRY(executed);
-      if (*executed <= terms_.last.height) continue;
-      return failure(
-          "a disk has executed block {}, and the motion ends at {}. If the old release has run since, the "
-          "motion must not be applied anywhere. If this seat was broken into, add --ignore-seat",
-          *executed, terms_.last.height);
+  Expected<> fence() const {
+    const FormatLine line{UpgradeStage::fenced, format_};
+    if (fs::exists(directory_.plan())) KEELHOLD_TRY(write_format_line(directory_.plan(), line));
+    for (const Home& home : homes_) {
+      if (is_due(home) || home.line.stage == UpgradeStage::old)
+        KEELHOLD_TRY(write_format_line(home.config_file, line));
     }
     return {};
   }
@@ -350,7 +335,7 @@ class Applier {
   Expected<> convert(const Home& home) {
     KEELHOLD_TRY(std::visit([&](const auto& config) { return convert(home.path, config); }, home.config));
     KEELHOLD_TRY(give_to_owner_of(home.path, home.path));
-    return store_file(home.path / mark_name, encode(digest_of(terms_)), Readers::everyone);
+    return store_file(home.path / upgrade_mark_name, encode(digest_of(terms_)), Readers::everyone);
   }
 
   bool is_appointed(const fs::path& key_file, Seat seat) const {
@@ -367,12 +352,12 @@ class Applier {
   }
 
   Expected<> convert(const fs::path& home, const WardenConfig& config) {
-    KEELHOLD_TRY(set_aside(home, {"state", "marks"}));
+    KEELHOLD_TRY(set_aside(home, format_, {"state", "marks", upgrade_mark_name}));
     const bool is_unused = has_unused_key(home, config.settings.seat);
     // A later warden that has not started yet begins its term as any does.
     if (is_unused ? !is_first_warden(config.settings.seat) : !fs::exists(home / "key")) return {};
-    auto old = folders_.open(home / before_upgrade_name).and_then([](Files* files) {
-      return format1::read_warden_state(*files);
+    auto old = folders_.open(kept_folder(home, format_)).and_then([&](Files* files) {
+      return format1::read_warden_state(*files, format_);
     });
     KEELHOLD_TRY(old);
     // A predecessor's state, as from a backup, counts as lost.
@@ -384,12 +369,14 @@ class Applier {
   }
 
   Expected<> convert(const fs::path& home, const AgentConfig& config) {
-    KEELHOLD_TRY(set_aside(home, {"warden-record", "warden-marks", approval_memory, "disks"}));
+    KEELHOLD_TRY(
+        set_aside(home, format_,
+                  {"warden-record", "warden-marks", approval_memory, "disks", "witness", upgrade_mark_name}));
     const auto files = folders_.open(home);
     KEELHOLD_TRY(files);
     KEELHOLD_TRY(write_mirrored(**files, approval_memory, encode(motion_.approval())));
     // The host forgets its warden's state, but still tells a successor which wardens have been replaced.
-    const auto witnessed = folders_.open(home / before_upgrade_name).and_then([](Files* kept) {
+    const auto witnessed = folders_.open(kept_folder(home, format_)).and_then([](Files* kept) {
       return format1::read_witnessed_wardens(*kept);
     });
     KEELHOLD_TRY(witnessed);
@@ -417,13 +404,13 @@ class Applier {
 
   // A warden that found its key unused would write a founding's state over the upgrade's.
   Expected<> finish(const Home& home) const {
-    if (std::holds_alternative<WardenConfig>(home.config) && fs::exists(home.path / mark_name) &&
+    if (std::holds_alternative<WardenConfig>(home.config) && fs::exists(home.path / upgrade_mark_name) &&
         is_first_warden(home.seat) && has_unused_key(home.path, home.seat)) {
       fs::rename(home.path / unused_key_name, home.path / "key");
     }
     // The last run may have been killed before it had made the mark durable.
     KEELHOLD_TRY(sync_names(home.path));
-    return set_stage(home.config_file, UpgradeStage::current);
+    return write_format_line(home.config_file, current_line);
   }
 
   const Cluster& cluster_;
@@ -432,6 +419,7 @@ class Applier {
   const ClusterDirectory& handout_;
   const ClusterDirectory& directory_;
   const std::vector<Home>& homes_;
+  const format1::Format format_;
   OpenFolders folders_;
   OldSegments segments_;
   std::set<const Home*> due_;
@@ -445,7 +433,7 @@ class Applier {
 Expected<> apply_upgrade(const Cluster& cluster, const Motion& motion, const ClusterDirectory& handout,
                          const ClusterDirectory& directory, const std::vector<Home>& homes,
                          const ApplyingChoices& choices) {
-  return Applier(cluster, motion, handout, directory, homes).run(choices);
+  return Applier(cluster, motion, handout, directory, homes, choices.format).run(choices);
 }
 
 }  // namespace keelhold

@@ -4,9 +4,8 @@
 //
 //   1. Check the handout, that every home and segment is there, and that nothing here is later than the
 //      motion. Until then nothing has changed. Each run checks again all that has not been moved.
-//   2. Fence every TOML file, so that neither release's programs run.
-//   3. Replace the images, and write the old segments into the store of each seat whose first vault host is
-//   here.
+//   2. Fence every TOML file, so that no release's programs run.
+//   3. Replace the images, and write the old segments into the store of each seat whose vault is here.
 //      In each home, move the old files to before-upgrade/, write the new, and mark it.
 //   4. Give every TOML file the new format.
 //
@@ -18,9 +17,10 @@
 namespace keelhold {
 
 struct ApplyingChoices {
+  format1::Format format = 1;  // of the old files here
   // Whatever these seats have here is not held against the motion, and their stores start empty.
   std::set<Seat> ignored;
-  std::vector<std::filesystem::path> vault_disks;  // other hosts', with segments that this machine lacks
+  std::vector<std::filesystem::path> vault_disks;  // or stores, with segments that this machine lacks
 };
 
 // The motion is a signed upgrade of this cluster, and the caller holds lock_stopped(). Whoever wrote the

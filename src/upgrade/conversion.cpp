@@ -28,16 +28,16 @@ Expected<Ledger> convert_ledger(const Cluster& cluster, const format1::Ledger& o
                            .last_origin = gateway.last_origin};
     state.gateways.push_back({gateway.key, gateway.institution, gateway.revoked, gateway.admissions, book});
   }
-  OpenPages roots{TreeShape(cluster)};
-  while (roots.sealed() < old.journal.segment_roots.size())
-    roots.add(old.journal.segment_roots.leaf(roots.sealed()));
+  OpenPages roots = stored_pages(cluster, old.journal);
+  while (roots.sealed() < old.journal.segments())
+    roots.add(old.journal.segment_roots.leaf(roots.sealed() - old.journal.paged));
   Journal journal(std::move(roots));
   journal.append(old.journal.tail);
   return Ledger::after(cluster, state, std::move(journal));
 }
 
 // As much as the window of vulnerability needs.
-Disk convert_disk(const format1::Disk& old) {
+Disk convert_disk(const format1::LeasedDisk& old) {
   return {.incarnation = old.incarnation,
           .place = {old.place.host, old.place.bay},
           .created = old.created,
@@ -55,19 +55,25 @@ void carry_over(const format1::WardenState& old, const Schedule& schedule, Time 
   state.last_incarnation = old.last_incarnation;
   state.rebuilds = old.rebuilds;
   state.resumes = old.resumes;
-  state.vault = {.last_incarnation = old.last_shard_incarnation, .rebuilds = old.shard_rebuilds};
-  state.doors = {.last_incarnation = old.last_door_incarnation, .rebuilds = old.door_rebuilds};
+  state.vault = {.last_incarnation = old.vaults.last_incarnation,
+                 .last_host = old.last_vault_host,
+                 .rebuilds = old.vaults.rebuilds};
+  state.doors = {.last_incarnation = old.doors.last_incarnation, .rebuilds = old.doors.rebuilds};
   state.crashes.count = old.crashes;
   state.latest_lease_start = old.latest_lease_start;
   state.postdated_until = old.postdated_until;
   // The old leases still count in the window of vulnerability, until they end.
   for (const auto& [exposure, harmless_at] : old.wiped) state.wiped.push_back({exposure, harmless_at});
   for (const auto& replica : old.replicas)
-    record_wipe(state, convert_disk(replica.disk), Role::replica, schedule, now);
+    record_wipe(state, convert_disk(replica), Role::replica, schedule, now);
   for (const auto& [host, bay] : old.own_bays) state.note_own_bay({host, bay});
 }
 
 }  // namespace
+
+OpenPages stored_pages(const Cluster& cluster, const format1::Journal& journal) {
+  return OpenPages::restore(TreeShape(cluster), journal.paged, journal.open_pages).value();
+}
 
 Expected<FirstState> convert_state(const Cluster& cluster, format1::Ending ending, Time time) {
   UpgradeTerms terms{.last = ending.state.header(), .time = time};

@@ -1,8 +1,9 @@
 #pragma once
 
-// From the values that format 1 stored to those that this release stores. Nothing here does I/O.
+// From the values that formats 1 and 2 stored to those that this release stores. Nothing here does I/O.
 
 #include "format1/ending.hpp"
+#include "ledger/open_pages.hpp"
 #include "protocol/snapshot.hpp"
 #include "protocol/upgrade.hpp"
 #include "warden/shell/config.hpp"
@@ -15,6 +16,9 @@ struct FirstState {
   Snapshot pages;
   format1::Journal journal;  // with the entries that the upgrade adds
 };
+
+// Over the segments before those whose roots the journal lists.
+OpenPages stored_pages(const Cluster& cluster, const format1::Journal& journal);
 
 // The same ending and time always give the same state, so each operator can check it alone.
 Expected<FirstState> convert_state(const Cluster& cluster, format1::Ending ending, Time time);

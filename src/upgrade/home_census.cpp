@@ -1,6 +1,8 @@
 #include "upgrade/home_census.hpp"
 
+#include "base/mirrored_file.hpp"
 #include "cluster/plan.hpp"
+#include "os/disk_files.hpp"
 
 namespace keelhold {
 namespace {
@@ -20,6 +22,27 @@ bool is_in_use(const Home& home) {
   return std::ranges::any_of(contents_of(home.path), [&](const fs::path& path) {
     return path.filename().native().find(home.config_file.filename()) == std::string::npos;
   });
+}
+
+bool has_mark_of(const Home& home, const Motion& upgrade) {
+  return load_file(home.path / upgrade_mark_name, kib) ==
+         encode(digest_of(std::get<Upgrade>(upgrade.matter).terms));
+}
+
+std::optional<u64> approved_version(const Home& home) {
+  const auto approval =
+      open_disk_files(home.path)
+          .and_then([](const auto& files) { return read_mirrored(*files, approval_memory, mib); })
+          .and_then([](const Mirrored& file) { return decode<Approval>(file.contents); });
+  return approval ? std::optional(approval->list.version) : std::nullopt;
+}
+
+// Anybody can write a line `format`, so that alone does not show that this release made the home.
+bool needs_converting(const Home& home, const ClusterDirectory& directory, const Motion& upgrade) {
+  if (!is_in_use(home) || has_mark_of(home, upgrade)) return false;
+  if (home.line.stage != UpgradeStage::current || !fs::exists(directory.applied_upgrade())) return true;
+  const std::optional<u64> version = approved_version(home);
+  return version && *version < upgrade.approval().list.version;
 }
 
 Expected<> check_no_home_is_missing(const Cluster& cluster, const ClusterDirectory& directory,

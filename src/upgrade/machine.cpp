@@ -3,18 +3,15 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include <boost/algorithm/string/erase.hpp>
-
 #include "os/disk_files.hpp"
 #include "os/process_lock.hpp"
+#include "witness/shell/run.hpp"
 
 namespace keelhold {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view fence = "format = 1  # `keelhold upgrade` was cut short: run it again\n";
-constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
 // Several times what a host has. An intruder chooses what is on its disk.
 constexpr std::size_t max_folders = 4096;
 constexpr int max_depth = 8;
@@ -25,11 +22,11 @@ Expected<> add_homes(const fs::path& folder, const char* config_name, Expected<C
   if (!fs::exists(folder)) return {};
   for (const fs::path& path : std::set<fs::path>(fs::directory_iterator(folder), {})) {
     if (!fs::is_directory(path) || !fs::exists(path / config_name)) continue;
-    const auto stage = stage_of(path / config_name);
-    KEELHOLD_TRY(stage);
+    const auto line = read_format_line(path / config_name);
+    KEELHOLD_TRY(line);
     auto config = ConfigTable::load(path / config_name).and_then(read);
     KEELHOLD_TRY(config);
-    Home& home = homes.emplace_back(Home{path, path / config_name, *stage, 0, *config});
+    Home& home = homes.emplace_back(Home{path, path / config_name, *line, 0, *config});
     if constexpr (std::is_same_v<Config, WardenConfig>) {
       home.seat = config->settings.seat;
     } else {
@@ -48,31 +45,6 @@ Expected<Descriptor> take_file_lock(const fs::path& path) {
 }
 
 }  // namespace
-
-Expected<UpgradeStage> stage_of(const fs::path& toml_file) {
-  auto table = ConfigTable::load(toml_file);
-  KEELHOLD_TRY(table);
-  if (!table->has("format")) return UpgradeStage::old;
-  if (table->format() == 1) return UpgradeStage::fenced;
-  KEELHOLD_TRY(ConfigTable::load_current(toml_file));
-  return UpgradeStage::current;
-}
-
-Expected<> set_stage(const fs::path& toml_file, UpgradeStage stage) {
-  const auto present = stage_of(toml_file);
-  KEELHOLD_TRY(present);
-  if (*present >= stage) return {};
-  const auto bytes = load_file(toml_file, mib);
-  KEELHOLD_TRY(bytes);
-  std::string text(bytes->begin(), bytes->end());
-  if (text.starts_with(byte_order_mark)) text.erase(0, byte_order_mark.size());
-  if (*present == UpgradeStage::fenced && text.find(fence) == std::string::npos)
-    return failure("{} has a line `format` that no upgrade wrote: remove it", toml_file.string());
-  boost::erase_first(text, fence);
-  text.insert(
-      0, stage == UpgradeStage::fenced ? std::string(fence) : fmt::format("format = {}\n", stored_format));
-  return store_file(toml_file, bytes_of(text), Readers::everyone);
-}
 
 bool Home::is_host_of(Role role) const {
   const auto* host = std::get_if<AgentConfig>(&config);
@@ -101,7 +73,8 @@ Expected<std::vector<Descriptor>> lock_stopped(const ClusterDirectory& directory
   if (!keep(take_file_lock(directory.root())))
     return failure("another upgrade is at work in {}", directory.root().string());
   std::vector files{directory.supervisor_lock(), directory.up_lock()};
-  for (const Home& home : homes) files.push_back(home.path / "lock");
+  for (const Home& home : homes)
+    files.insert(files.end(), {home.path / "lock", witness_directory(home.path) / "lock"});
   for (const fs::path& file : files) {
     if (fs::exists(file)) KEELHOLD_TRY(keep(take_process_lock(file)));
   }
@@ -123,12 +96,27 @@ Expected<Files*> OpenFolders::open(const fs::path& folder) {
 }
 
 Expected<std::vector<Files*>> OpenFolders::disks_under(const fs::path& root) {
-  std::vector<Files*> disks;
-  if (!fs::exists(root)) return disks;
+  return open_under(root, [](const fs::path& /*path*/, Files& folder) {
+    return format1::list_disk(folder).map([](const format1::DiskListing& listing) {
+      return listing.logs.size() + listing.checkpoints.size() + listing.segments.size() > 0;
+    });
+  });
+}
+
+Expected<std::vector<Files*>> OpenFolders::witnesses_under(const fs::path& root) {
+  return open_under(root, [&](const fs::path& path, Files& folder) {
+    return format1::has_witness_copies(folder).map(
+        [&](bool has_copies) { return has_copies && witnesses_.insert(fs::canonical(path)).second; });
+  });
+}
+
+Expected<std::vector<Files*>> OpenFolders::open_under(const fs::path& root, const Filter& is_wanted) {
+  std::vector<Files*> found;
+  if (!fs::exists(root)) return found;
   std::set<fs::path> folders{root};
   for (fs::recursive_directory_iterator entry(root), end; entry != end; ++entry) {
     // Only root can read a file system's own.
-    if (entry->path().filename() == "lost+found") {
+    if (entry->path().filename() == "lost+found" || entry->path().filename() == before_upgrade_name) {
       entry.disable_recursion_pending();
     } else if (!entry->is_symlink() && entry->is_directory()) {
       folders.insert(entry->path());
@@ -137,17 +125,17 @@ Expected<std::vector<Files*>> OpenFolders::disks_under(const fs::path& root) {
       return failure("{} has too many folders: name its disks one by one", root.string());
   }
   for (const fs::path& folder : folders) {
-    const auto disk = open(folder);
-    KEELHOLD_TRY(disk);
-    const auto listing = format1::list_disk(**disk);
-    KEELHOLD_TRY(listing);
-    if (listing->logs.size() + listing->checkpoints.size() + listing->segments.size() > 0) {
-      disks.push_back(*disk);
+    const auto files = open(folder);
+    KEELHOLD_TRY(files);
+    const auto wanted = is_wanted(folder, **files);
+    KEELHOLD_TRY(wanted);
+    if (*wanted) {
+      found.push_back(*files);
     } else {
       folders_.pop_back();
     }
   }
-  return disks;
+  return found;
 }
 
 }  // namespace keelhold

@@ -6,26 +6,16 @@
 #include "format1/ending.hpp"
 #include "host/config.hpp"
 #include "os/descriptor.hpp"
+#include "upgrade/formats.hpp"
 
 namespace keelhold {
-
-// A TOML file's `format` tells which programs may run on it.
-enum class UpgradeStage : u8 {
-  old,      // it names none
-  fenced,   // it names 1, so that neither release's programs run
-  current,  // it names stored_format
-};
-
-Expected<UpgradeStage> stage_of(const std::filesystem::path& toml_file);
-// Changes nothing else in the file.
-Expected<> set_stage(const std::filesystem::path& toml_file, UpgradeStage stage);
 
 // A warden's or a host's folder. Every machine has the folders of all wardens, most with nothing but the
 // configuration.
 struct Home {
   std::filesystem::path path;
   std::filesystem::path config_file;
-  UpgradeStage stage = UpgradeStage::old;
+  FormatLine line;
   Seat seat = 0;
   std::variant<WardenConfig, AgentConfig> config;
 
@@ -46,10 +36,17 @@ class OpenFolders {
   // The folder must exist.
   Expected<Files*> open(const std::filesystem::path& folder);
   // Those at or below `root` that hold a log, a checkpoint or a segment of format 1. Links below it are not
-  // followed. None if there is no `root`.
+  // followed, and what an earlier upgrade set aside is left out. None if there is no `root`.
   Expected<std::vector<Files*>> disks_under(const std::filesystem::path& root);
+  // Likewise, those that hold a witness's copies of format 2. No folder is returned by two calls.
+  Expected<std::vector<Files*>> witnesses_under(const std::filesystem::path& root);
 
  private:
+  using Filter = std::function<Expected<bool>(const std::filesystem::path&, Files&)>;
+
+  Expected<std::vector<Files*>> open_under(const std::filesystem::path& root, const Filter& is_wanted);
+
+  std::set<std::filesystem::path> witnesses_;
   std::vector<std::unique_ptr<Files>> folders_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "os/disk_files.hpp"
 #include "storage/checkpoint_file.hpp"
+#include "witness/shell/run.hpp"
 
 namespace keelhold {
 namespace {
@@ -25,53 +26,85 @@ Expected<UpgradeProposal> UpgradeProposal::examine(const Cluster& cluster, const
   for (const auto& [seat, folder] : disks.named) {
     if (seat >= cluster.seats()) return failure("--survivor: there is no seat {}", seat);
     if (!fs::is_directory(folder)) return failure("--survivor: {} is not a directory", folder.string());
-    if (!disks.ignored.contains(seat)) KEELHOLD_TRY(proposal.add_disks(seat, Role::replica, folder));
+    if (disks.ignored.contains(seat)) continue;
+    KEELHOLD_TRY(proposal.add_disks(seat, folder));
+    if (disks.format == 2) KEELHOLD_TRY(proposal.add_witnesses(seat, folder));
   }
-  std::multimap<Seat, format1::BayMark> marks;
+  for (const fs::path& folder : disks.vaults) KEELHOLD_TRY(proposal.segments_.add(folder, proposal.folders_));
   for (const Home& home : homes) {
     if (disks.ignored.contains(home.seat)) continue;
-    const auto kept =
-        proposal.folders_.open(home.path).and_then([](Files* files) { return format1::read_marks(*files); });
-    if (!kept) return in_context(home.path.string(), kept.error());
-    for (const format1::BayMark& mark : *kept) marks.emplace(home.seat, mark);
-    for (const Role role : {Role::replica, Role::vault}) {
-      if (disks.named.empty() && home.is_host_of(role))
-        KEELHOLD_TRY(proposal.add_disks(home.seat, role, home.path / "disks"));
-    }
+    if (const auto added = proposal.add_home(home, disks); !added)
+      return in_context(home.path.string(), added.error());
   }
   if (proposal.replicas_.empty())
     return failure("there are no replicas' disks here: name copies of them with --survivor SEAT=DIR");
-  auto ending = format1::find_ending(cluster, proposal.replicas_, marks);
+  auto ending =
+      format1::find_ending(cluster, proposal.replicas_, proposal.marks_, proposal.copies_, disks.format);
   KEELHOLD_TRY(ending);
   proposal.flaws_ = ending->flaws;
   auto first = convert_state(cluster, std::move(*ending), time);
   KEELHOLD_TRY(first);
   proposal.first_ = std::move(*first);
-  const SegmentNumber sealed = proposal.first_.journal.segment_roots.size();
-  for (SegmentNumber number = 0; disks.named.empty() && number < sealed; ++number)
-    KEELHOLD_TRY(proposal.read_segment(number));
+  if (const auto whole = proposal.check_history(); !whole) {
+    return failure(
+        "{}: mount the vaults' {}, or name copies with --vault. If none has it, run the old release until it "
+        "has repaired that, and stop it again",
+        whole.error().message, disks.format == 1 ? "disks" : "stores");
+  }
   return proposal;
 }
 
-Expected<> UpgradeProposal::add_disks(Seat seat, Role role, const fs::path& root) {
+Expected<> UpgradeProposal::add_disks(Seat seat, const fs::path& root) {
   const auto disks = folders_.disks_under(root);
   KEELHOLD_TRY(disks);
   for (Files* disk : *disks) {
     KEELHOLD_TRY(segments_.add(*disk));
-    if (role != Role::replica) continue;
     KEELHOLD_TRY(replicas_segments_.add(*disk));
     replicas_.push_back({seat, disk});
   }
   return {};
 }
 
-Expected<Bytes> UpgradeProposal::read_segment(SegmentNumber number) const {
+Expected<> UpgradeProposal::add_witnesses(Seat seat, const fs::path& root) {
+  const auto witnesses = folders_.witnesses_under(root);
+  KEELHOLD_TRY(witnesses);
+  for (Files* witness : *witnesses) {
+    auto copies = format1::read_witness_copies(cluster_->id(), seat, *witness);
+    KEELHOLD_TRY(copies);
+    for (format1::WitnessCopy& copy : *copies) copies_.emplace(seat, std::move(copy));
+  }
+  return {};
+}
+
+Expected<> UpgradeProposal::add_home(const Home& home, const OldDisks& disks) {
+  if (disks.format == 2) {
+    KEELHOLD_TRY(add_witnesses(home.seat, witness_directory(home.path)));
+  } else {
+    const auto marks =
+        folders_.open(home.path).and_then([](Files* files) { return format1::read_marks(*files); });
+    KEELHOLD_TRY(marks);
+    for (const format1::BayMark& mark : *marks) marks_.emplace(home.seat, mark);
+  }
+  if (home.is_host_of(Role::replica) && disks.named.empty()) return add_disks(home.seat, home.path / "disks");
+  if (!home.is_host_of(Role::vault)) return {};
+  return segments_.add(disks.format == 1 ? home.path / "disks" : std::get<AgentConfig>(home.config).store,
+                       folders_);
+}
+
+Expected<> UpgradeProposal::check_history() {
   const format1::Journal& journal = first_.journal;
-  if (journal.sealed.contains(number)) return journal.sealed.at(number);
-  auto entries = segments_.read(*cluster_, number, journal.segment_roots.leaf(number));
-  if (entries) return entries;
-  return failure("{}: run the old release until it has repaired that, and stop it again",
-                 entries.error().message);
+  auto paged = segments_.roots_under(stored_pages(*cluster_, journal));
+  KEELHOLD_TRY(paged);
+  roots_ = std::move(*paged);
+  while (roots_.size() < journal.segments())
+    roots_.push_back(journal.segment_roots.leaf(roots_.size() - journal.paged));
+  for (SegmentNumber number = 0; number < roots_.size(); ++number) KEELHOLD_TRY(read_segment(number));
+  return {};
+}
+
+Expected<Bytes> UpgradeProposal::read_segment(SegmentNumber number) const {
+  if (first_.journal.sealed.contains(number)) return first_.journal.sealed.at(number);
+  return segments_.read(*cluster_, number, roots_[number]);
 }
 
 Expected<Motion> UpgradeProposal::hand_out(const fs::path& images, const ClusterDirectory& handout) const {
@@ -85,14 +118,13 @@ Expected<Motion> UpgradeProposal::hand_out(const fs::path& images, const Cluster
   KEELHOLD_TRY(files);
   KEELHOLD_TRY(CheckpointFile::write(**files, terms().first_height(), first_.pages));
   Bytes roots;
-  for (SegmentNumber number = 0; number < first_.journal.segment_roots.size(); ++number)
-    append_encoded(roots, first_.journal.segment_roots.leaf(number));
+  for (const Digest& root : roots_) append_encoded(roots, root);
   KEELHOLD_TRY(write_atomically(**files, segment_roots_name, roots));
   // A replica drops a segment only once vaults have it, so these are all that they may lack.
   std::set<SegmentNumber> unsafe = replicas_segments_.numbers();
   for (const SegmentNumber number : std::views::keys(first_.journal.sealed)) unsafe.insert(number);
   for (const SegmentNumber number : unsafe) {
-    if (number >= first_.journal.segment_roots.size()) break;
+    if (number >= roots_.size()) break;
     // A damaged copy on one replica does not show that vaults lack it.
     if (const auto entries = read_segment(number))
       KEELHOLD_TRY(write_atomically(**files, format1::segment_name(number), *entries));

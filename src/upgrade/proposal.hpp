@@ -15,13 +15,16 @@ namespace keelhold {
 inline constexpr const char* segment_roots_name = "segment-roots";
 
 struct OldDisks {
-  std::multimap<Seat, std::filesystem::path> named;  // of replicas. If there are none, the directory's own
+  format1::Format format = 1;
+  // Of replicas, and the folders of witnesses. If there are none, the directory's own.
+  std::multimap<Seat, std::filesystem::path> named;
+  std::vector<std::filesystem::path> vaults;  // their disks or stores, beside the directory's own
   std::set<Seat> ignored;
 };
 
 class UpgradeProposal {
  public:
-  // Changes nothing. With a directory's own disks, it also checks that every segment is intact on one.
+  // Changes nothing. It also checks that every segment is intact somewhere.
   static Expected<UpgradeProposal> examine(const Cluster& cluster, const ClusterDirectory& directory,
                                            const std::vector<Home>& homes, const OldDisks& disks, Time time);
 
@@ -36,16 +39,22 @@ class UpgradeProposal {
   UpgradeProposal(const Cluster& cluster, ClusterDirectory directory)
       : cluster_(&cluster), directory_(std::move(directory)) {}
 
-  Expected<> add_disks(Seat seat, Role role, const std::filesystem::path& root);
+  Expected<> add_disks(Seat seat, const std::filesystem::path& root);
+  Expected<> add_witnesses(Seat seat, const std::filesystem::path& root);
+  Expected<> add_home(const Home& home, const OldDisks& disks);
+  Expected<> check_history();
   Expected<Bytes> read_segment(SegmentNumber number) const;
 
   const Cluster* cluster_;
   ClusterDirectory directory_;
   OpenFolders folders_;
   std::vector<format1::ReplicaDisk> replicas_;
+  std::multimap<Seat, format1::BayMark> marks_;
+  std::multimap<Seat, format1::WitnessCopy> copies_;
   OldSegments segments_;
   OldSegments replicas_segments_;
   FirstState first_;
+  std::vector<Digest> roots_;  // of every sealed segment
   std::vector<std::string> flaws_;
 };
 

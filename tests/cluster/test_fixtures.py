@@ -1,18 +1,18 @@
-"""The saved clusters of 607c68a6 are as they were made, and that release opens each as it is unpacked."""
+"""The saved clusters of earlier releases are as they were made, and each release opens its own as they are unpacked."""
 
 import hashlib
 import json
 
 import pytest
 
-from harness.fixtures import FOLDER, NAMES, RELEASE
+from harness.fixtures import FOLDERS, NAMES, archive_of, needs_release
 from harness.programs import keelhold, run
 
 
 def test_no_fixture_has_been_made_again():
-    listed = dict(line.split()[::-1] for line in (FOLDER / "SHA256SUMS").read_text().splitlines())
-    assert listed == {f"{name}.tar.xz": hashlib.sha256((FOLDER / f"{name}.tar.xz").read_bytes()).hexdigest()
-                      for name in NAMES}
+    listed = {folder / line.split()[1]: line.split()[0]
+              for folder in FOLDERS.values() for line in (folder / "SHA256SUMS").read_text().splitlines()}
+    assert listed == {archive: hashlib.sha256(archive.read_bytes()).hexdigest() for archive in map(archive_of, NAMES)}
 
 
 @pytest.mark.parametrize("name", NAMES)
@@ -37,15 +37,15 @@ def test_old_motions_keep_their_signatures(old_cluster, name):
         assert [said[field] for field in fields] == [shown[field] for field in fields], file
 
 
-@pytest.mark.skipif(not RELEASE, reason="KEELHOLD_RELEASE must name a build of 607c68a6")
+@needs_release
 @pytest.mark.parametrize("name", NAMES)
 def test_the_release_opens_it(network, old_cluster, name):
     old = old_cluster(name)
     old.restore_images()
-    old.start(RELEASE)
-    run(RELEASE, ["audit", "--dir", old.dir, "--export", old.home / "export"], check=True)
+    old.start(old.release)
+    run(old.release, ["audit", "--dir", old.dir, "--export", old.home / "export"], check=True)
     rows = (old.home / "export").read_text().splitlines()
-    if name == "killed":
+    if name.endswith("killed"):
         # Requests that were in no locked block may execute now, in any order.
         end = old.answers["examine"]["entries"]
         assert [row for row in rows if int(row.split(",")[0]) < end] == [
@@ -53,5 +53,5 @@ def test_the_release_opens_it(network, old_cluster, name):
         return
     assert rows == old.journal
     for account, was in old.answers["balances"].items():
-        said = run(RELEASE, ["balance", "--dir", old.dir, "--gateway", was["gateway"], account, "--json"], check=True)
+        said = run(old.release, ["balance", "--dir", old.dir, "--gateway", was["gateway"], account, "--json"], check=True)
         assert str(json.loads(said.stdout)["balance"]) == was["balance"]

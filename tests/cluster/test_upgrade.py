@@ -1,4 +1,4 @@
-"""`keelhold upgrade` carries each saved cluster of 607c68a6 over, and all that it had answered stays true."""
+"""`keelhold upgrade` carries each saved cluster of an earlier release over, and all that it had answered stays true."""
 
 import json
 import os
@@ -91,7 +91,8 @@ def test_every_fixture_upgrades(network, old_cluster, new_gateway, name):
     lasting = [path for path in before if path.endswith("genesis") or "/keys/" in path or "/gateways/" in path]
     assert {path: after[path] for path in lasting} == {path: before[path] for path in lasting}
     # Nothing is deleted, or written over, but the TOML files.
-    kept = {path.replace("before-upgrade/", ""): file for path, file in sorted(after.items(), key=lambda one: "before-upgrade" in one[0])}
+    aside = "before-upgrade/" if old.format == 1 else "before-upgrade/format-2/"
+    kept = {path.replace(aside, ""): file for path, file in sorted(after.items(), key=lambda one: aside in one[0])}
     assert [path for path, file in before.items()
             if file[1] and kept.get(path) != file and not path.endswith((".toml", "/key.new"))] == []
     assert old.cluster.json("upgrade") == {**examined, "outcome": "already_upgraded"}
@@ -102,6 +103,7 @@ def test_every_fixture_upgrades(network, old_cluster, new_gateway, name):
     check_receipts(old)
     check_statements(old, new_gateway)
     check_keys_and_ids(old, new_gateway)
+    old.cluster.rebuild(0)
     pay_and_audit(old)
 
 
@@ -218,8 +220,9 @@ def test_a_store_takes_segments_from_other_hosts_or_else_from_other_seats(networ
     old.check_serves_as_before()
 
 
-def test_a_new_machine_joins_the_old_founding(network, old_cluster):
-    old = old_cluster("many-machines")
+@pytest.mark.parametrize("name", ["many-machines", "2-many-machines"])
+def test_a_new_machine_joins_the_old_founding(network, old_cluster, name):
+    old = old_cluster(name)
     old.upgrade()
     old.start()
     new = old.home / "new-warden"

@@ -11,7 +11,7 @@ from collections import Counter
 import pytest
 
 from harness import KEELHOLD
-from harness.fixtures import NAMES, RELEASE
+from harness.fixtures import NAMES
 from harness.images import small_images
 from harness.programs import BUILD, run
 
@@ -65,11 +65,13 @@ class Attempts:
         """A home that either release would run on is wholly that release's."""
         for config in self.directory.glob("*/seat*/*.toml"):
             names = {path.name for path in config.parent.iterdir()}
-            if "\nformat" not in "\n" + config.read_text():
+            if config.read_text() == (self.unpacked / config.relative_to(self.directory)).read_text():
                 assert {name for name in names if not name.startswith(config.name + ".partial")} == {
                     path.name for path in (self.unpacked / config.parent.relative_to(self.directory)).iterdir()}
             elif config.read_text().startswith("format = 3") and names & {"key", "key.new"}:
-                assert "upgraded" in names
+                mark = config.with_name("upgraded")
+                earlier = self.unpacked / mark.relative_to(self.directory)
+                assert mark.read_bytes() != (earlier.exists() and earlier.read_bytes())
 
 
 def every(count):
@@ -81,8 +83,9 @@ def some(count):
 
 
 @pytest.mark.parametrize("machine", ["seat0", "seat1-replica0", "seat0-replica1", "seat1-vault0"])
-def test_a_machine_is_killed_at_each_write(network, old_cluster, machine):
-    old = old_cluster("many-machines")
+@pytest.mark.parametrize("name", ["many-machines", "2-upgraded-many-machines"])
+def test_a_machine_is_killed_at_each_write(network, old_cluster, name, machine):
+    old = old_cluster(name)
     handout = old.propose("--images", small_images(old.home / "small", "v"))
     Attempts(old, old.home / "machines" / machine, "--from", handout).kill_at(every)
 
@@ -92,26 +95,28 @@ def kill_a_whole_cluster(old, choose):
     Attempts(old, old.dir, "--images", small_images(old.home / "small", "v")).kill_at(choose, (now, now + 1))
 
 
-@pytest.mark.parametrize("name", ["stopped", "never-started"])
+@pytest.mark.parametrize("name", ["stopped", "never-started", "2-upgraded"])
 def test_a_whole_cluster_is_killed_at_some_writes(network, old_cluster, name):
     kill_a_whole_cluster(old_cluster(name), some)
 
 
 @pytest.mark.soak
-@pytest.mark.parametrize("name", [name for name in NAMES if name != "many-machines"])
+@pytest.mark.parametrize("name", [name for name in NAMES if not name.endswith("many-machines")])
 def test_a_whole_cluster_is_killed_at_each_write(network, old_cluster, name):
     kill_a_whole_cluster(old_cluster(name), every)
 
 
-def test_it_serves_after_being_killed_again_and_again(network, old_cluster):
-    old = old_cluster("killed")
+@pytest.mark.parametrize("name", ["killed", "2-killed"])
+def test_it_serves_after_being_killed_again_and_again(network, old_cluster, name):
+    old = old_cluster(name)
     command = ["-e", "trace=rename", "-e", "inject=rename:signal=KILL:when=11", KEELHOLD, "upgrade", "--dir", old.dir]
     kills = 0
     while run("strace", ["-o", old.home / "trace", *command], check=False).returncode == -signal.SIGKILL:
         kills += 1
         assert "`keelhold upgrade`" in old.cluster.run("up", "--detach", check=False).stderr
-        if RELEASE:
-            assert "no setting named format" in run(RELEASE, ["up", "--dir", old.dir, "--detach"], check=False).stderr
+        if old.release:
+            refusal = "no setting named format" if old.format == 1 else "`keelhold upgrade`"
+            assert refusal in run(old.release, ["up", "--dir", old.dir, "--detach"], check=False).stderr
     assert kills > 5
     old.start()
     old.check_serves_as_before()

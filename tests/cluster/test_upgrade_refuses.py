@@ -11,11 +11,11 @@ import tomllib
 import pytest
 
 from harness import keelhold
-from harness.fixtures import NAMES, RELEASE
+from harness.fixtures import NAMES, needs_release
 from harness.images import small_images
 from harness.programs import BUILD, KEELHOLD, run
 
-needs_release = pytest.mark.skipif(not RELEASE, reason="KEELHOLD_RELEASE must name a build of 607c68a6")
+RELEASE_REFUSES = {1: "no setting named format", 2: "is of format 3"}
 
 
 def refused(old, *command, program=KEELHOLD):
@@ -52,22 +52,23 @@ def test_down_still_stops_an_old_cluster(old_cluster):
 
 
 @needs_release
-@pytest.mark.parametrize("name", ["stopped", "many-machines"])
+@pytest.mark.parametrize("name", ["stopped", "many-machines", "2-stopped", "2-many-machines"])
 def test_the_release_refuses_an_upgraded_directory(network, old_cluster, name):
     old = old_cluster(name)
     old.upgrade("--images", small_images(old.home / "small", "v"))
     for command in servers(old):
-        assert "no setting named format" in refused(old, *command, program=RELEASE)
+        assert RELEASE_REFUSES[old.format] in refused(old, *command, program=old.release)
 
 
 @needs_release
-def test_the_release_refuses_a_new_directory(network, old_cluster):
-    old = old_cluster("stopped")
+@pytest.mark.parametrize("name", ["stopped", "2-stopped"])
+def test_the_release_refuses_a_new_directory(network, old_cluster, name):
+    old = old_cluster(name)
     shutil.rmtree(old.dir)
     old.cluster.up()
     old.cluster.down()
     for command in servers(old):
-        assert "no setting named format" in refused(old, *command, program=RELEASE)
+        assert RELEASE_REFUSES[old.format] in refused(old, *command, program=old.release)
 
 
 def test_a_later_format_is_refused(network, old_cluster):
@@ -79,13 +80,15 @@ def test_a_later_format_is_refused(network, old_cluster):
 
 
 @needs_release
-def test_a_running_cluster_is_not_upgraded(network, old_cluster):
-    old = old_cluster("stopped")
+@pytest.mark.parametrize("name", ["stopped", "2-stopped"])
+def test_a_running_cluster_is_not_upgraded(network, old_cluster, name):
+    old = old_cluster(name)
+    plan = (old.dir / "cluster.toml").read_text()
     old.restore_images()
-    old.start(RELEASE)
+    old.start(old.release)
     for flags in [], ["--examine"]:
         assert "still running" in old.cluster.run("upgrade", *flags, check=False).stderr
-    assert not list(old.dir.rglob("*upgrad*")) and "format" not in (old.dir / "cluster.toml").read_text()
+    assert not list(old.dir.rglob("*upgrad*")) and (old.dir / "cluster.toml").read_text() == plan
     old.cluster.down()
     old.upgrade()
 

@@ -1,5 +1,5 @@
-// keelhold-upgrade: the only program that reads format 1. It is apart from `keelhold`, which is also the
-// warden and the agent, so that no server holds that code.
+// keelhold-upgrade: the only program that reads formats 1 and 2. It is apart from `keelhold`, which is also
+// the warden and the agent, so that no server holds that code.
 
 #include "cli/program.hpp"
 

@@ -5,6 +5,7 @@
 #include "cluster/signs_of_life.hpp"
 #include "os/clock.hpp"
 #include "upgrade/applying.hpp"
+#include "upgrade/home_census.hpp"
 #include "upgrade/proposal.hpp"
 
 namespace keelhold::cli {
@@ -36,18 +37,35 @@ class UpgradeCommand {
 
   Expected<> run() {
     output_.json["cluster"] = to_hex(cluster_.id());
-    std::set<UpgradeStage> stages;
-    for (const Home& home : homes_) stages.insert(home.stage);
-    if (fs::exists(directory_.plan()) || homes_.empty()) {
-      const auto stage = stage_of(directory_.plan());
-      KEELHOLD_TRY(stage);
-      stages.insert(*stage);
+    const auto lines = format_lines();
+    KEELHOLD_TRY(lines);
+    const auto format =
+        original_format(cluster_, directory_, std::ranges::min(*lines, {}, &FormatLine::format).format);
+    KEELHOLD_TRY(format);
+    format_ = static_cast<format1::Format>(*format);
+    const auto count = [&](UpgradeStage stage) {
+      return std::ranges::count(*lines, stage, &FormatLine::stage);
+    };
+    const bool are_current = count(UpgradeStage::current) == std::ssize(*lines);
+    const bool is_applied = fs::exists(directory_.applied_upgrade());
+    if (is_applied && are_current) {
+      const auto motion = load_signed_upgrade(cluster_.id(), directory_.applied_upgrade());
+      KEELHOLD_TRY(motion);
+      const auto is_due = [&](const Home& home) { return needs_converting(home, directory_, *motion); };
+      if (std::ranges::none_of(homes_, is_due))
+        return report_earlier_upgrade(std::get<Upgrade>(motion->matter).terms);
     }
-    if (stages == std::set{UpgradeStage::current}) return report_earlier_upgrade();
+    if (format_ == stored_format) {
+      if (are_current && options_.from.empty()) return report_nothing_to_do();
+      return failure(
+          "nothing shows that an earlier release made {}: each TOML file there must name the format that it "
+          "was made in",
+          directory_.root().string());
+    }
     const auto locks = lock_stopped(directory_, homes_);
     KEELHOLD_TRY(locks);
     if (!options_.from.empty()) return apply(ClusterDirectory(options_.from));
-    const bool has_begun = stages != std::set{UpgradeStage::old} || fs::exists(directory_.upgrade_motion());
+    const bool has_begun = count(UpgradeStage::fenced) > 0 || is_applied;
     const bool writes_here = !options_.only_examine && options_.into.empty();
     if (has_begun && writes_here && fs::exists(own_handout_.upgrade_motion())) return apply_own_handout();
     if (has_begun) {
@@ -73,22 +91,32 @@ class UpgradeCommand {
         terms.last.height, terms.last.journal_size, to_hex(terms.last.journal_root), intact);
   }
 
-  Expected<> report_earlier_upgrade() {
-    output_.json["outcome"] = "already_upgraded";
-    if (fs::exists(directory_.upgrade_motion())) {
-      const auto motion = load_signed_upgrade(cluster_.id(), directory_.upgrade_motion());
-      KEELHOLD_TRY(motion);
-      const UpgradeTerms& terms = std::get<Upgrade>(motion->matter).terms;
-      for (const fs::path& other :
-           {options_.motion,
-            options_.from.empty() ? fs::path() : ClusterDirectory(options_.from).upgrade_motion()}) {
-        if (!other.empty()) KEELHOLD_TRY(check_states(other, terms));
-      }
-      report("already_upgraded", terms);
-      if (!options_.only_examine) fs::remove_all(own_handout_.root());
+  Expected<> report_earlier_upgrade(const UpgradeTerms& terms) {
+    for (const fs::path& other :
+         {options_.motion,
+          options_.from.empty() ? fs::path() : ClusterDirectory(options_.from).upgrade_motion()}) {
+      if (!other.empty()) KEELHOLD_TRY(check_states(other, terms));
     }
+    report("already_upgraded", terms);
+    if (!options_.only_examine) fs::remove_all(own_handout_.root());
+    return report_nothing_to_do();
+  }
+
+  Expected<> report_nothing_to_do() {
+    output_.json["outcome"] = "already_upgraded";
     output_.say("{} needs no upgrade.", directory_.root().string());
     return {};
+  }
+
+  Expected<std::vector<FormatLine>> format_lines() const {
+    std::vector<FormatLine> lines;
+    std::ranges::transform(homes_, std::back_inserter(lines), &Home::line);
+    if (fs::exists(directory_.plan()) || homes_.empty()) {
+      const auto line = read_format_line(directory_.plan());
+      KEELHOLD_TRY(line);
+      lines.push_back(*line);
+    }
+    return lines;
   }
 
   Expected<Upgrade> upgrade_in(const fs::path& file) const {
@@ -119,7 +147,9 @@ class UpgradeCommand {
       KEELHOLD_TRY(upgrade);
       time = upgrade->terms.time;
     }
-    OldDisks disks{.ignored = {options_.ignored.begin(), options_.ignored.end()}};
+    OldDisks disks{.format = format_,
+                   .vaults = options_.vaults,
+                   .ignored = {options_.ignored.begin(), options_.ignored.end()}};
     for (const std::string& text : options_.survivors) {
       const auto survivor = parse_seat_directory("--survivor", text);
       KEELHOLD_TRY(survivor);
@@ -183,7 +213,9 @@ class UpgradeCommand {
       return store_motion(motion, own_handout_.upgrade_motion());
     });
     if (done) done = apply_own_handout();
-    if (!done && stage_of(directory_.plan()) == UpgradeStage::old) fs::remove_all(own_handout_.root());
+    const auto line = read_format_line(directory_.plan());
+    const bool is_unfenced = line && line->stage != UpgradeStage::fenced;
+    if (!done && is_unfenced) fs::remove_all(own_handout_.root());
     return done;
   }
 
@@ -196,8 +228,9 @@ class UpgradeCommand {
   Expected<> apply(const ClusterDirectory& handout) {
     const auto motion = load_signed_upgrade(cluster_.id(), handout.upgrade_motion());
     KEELHOLD_TRY(motion);
-    KEELHOLD_TRY(apply_upgrade(cluster_, *motion, handout, directory_, homes_,
-                               {{options_.ignored.begin(), options_.ignored.end()}, options_.vaults}));
+    KEELHOLD_TRY(
+        apply_upgrade(cluster_, *motion, handout, directory_, homes_,
+                      {format_, {options_.ignored.begin(), options_.ignored.end()}, options_.vaults}));
     report("upgraded", std::get<Upgrade>(motion->matter).terms);
     output_.say(
         "{} is upgraded, and ready to start. Its old files are in before-upgrade/, here and in each home.",
@@ -211,6 +244,7 @@ class UpgradeCommand {
   const Cluster& cluster_;
   const std::vector<Home> homes_;
   Output& output_;
+  format1::Format format_ = 1;
 };
 
 Expected<> upgrade(const Options& options, Output& output) {
@@ -221,6 +255,9 @@ Expected<> upgrade(const Options& options, Output& output) {
   }
   if (!fs::exists(directory.genesis()))
     return failure("there is no cluster in {}: change --dir", directory.root().string());
+  for (const fs::path& named : options.vaults) {
+    if (!fs::is_directory(named)) return failure("--vault: {} is not a directory", named.string());
+  }
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
   auto homes = homes_in(*cluster, directory);
@@ -239,7 +276,7 @@ Action upgrade_command(CLI::App& command) {
   CLI::Option* survivors =
       command
           .add_option("--survivor", options->survivors,
-                      "For many machines: a copy of that seat's replica disks; repeat it")
+                      "For many machines: a copy of that seat's replica disks or witnesses; repeat it")
           ->type_name("SEAT=DIR");
   CLI::Option* into = command.add_option(
       "--into", options->into, "For many machines: write the motion here, with the files that it names");
@@ -256,9 +293,8 @@ Action upgrade_command(CLI::App& command) {
       ->excludes(images, survivors, into, examine);
   command
       .add_option("--vault", options->vaults,
-                  "With --from: other vault hosts' old disks, for the store; repeat it")
-      ->type_name("DIR")
-      ->needs("--from");
+                  "For many machines: a seat's store, or a vault host's disks of format 1; repeat it")
+      ->type_name("DIR");
   return [options](Output& output) { return upgrade(*options, output); };
 }
 

@@ -1,31 +1,53 @@
-"""What the release 607c68a6 stored, unpacked so that it can run. tests/fixtures/format-1/README.md describes each."""
+"""What earlier releases stored, unpacked so that it can run. The READMEs of tests/fixtures describe each."""
 
 import hashlib
 import json
 import os
+import shutil
 import subprocess
 import tarfile
 from pathlib import Path
+
+import pytest
 
 from .cluster import Cluster
 from .programs import KEELHOLD, ROOT, keelhold, run
 from .trace import Shape
 from .waiting import PATIENCE_S, wait_until
 
-FOLDER = ROOT / "tests" / "fixtures" / "format-1"
-NAMES = ["stopped", "killed", "recovered", "recovered-never-started", "never-started", "seven-seats", "many-machines"]
+FOLDERS = {number: ROOT / "tests" / "fixtures" / f"format-{number}" for number in (1, 2)}
+FORMAT_1 = ["stopped", "killed", "recovered", "recovered-never-started", "never-started", "seven-seats", "many-machines"]
+FORMAT_2 = ["2-stopped", "2-killed", "2-recovered", "2-upgraded", "2-upgraded-never-started", "2-many-machines",
+            "2-upgraded-many-machines"]
+NAMES = FORMAT_1 + FORMAT_2
 SHAPE = Shape(accounts=24, gateways=16, institutions=4, opening_balance=100_000)
-# The build directory of 607c68a6, for the tests that run that release itself.
-RELEASE_BUILD = Path(build) if (build := os.environ.get("KEELHOLD_RELEASE")) else None
-RELEASE = RELEASE_BUILD and RELEASE_BUILD / "bin" / "keelhold"
+COMMITS = {1: "607c68a6", 2: "2f7ca2cf"}
+
+
+def format_of(name):
+    return 2 if name in FORMAT_2 else 1
+
+
+def archive_of(name):
+    return FOLDERS[format_of(name)] / f"{name.removeprefix('2-')}.tar.xz"
+
+
+def release_of(name):
+    """The program that wrote the fixture, if KEELHOLD_RELEASE names the directory that scripts/build-releases filled."""
+    releases = os.environ.get("KEELHOLD_RELEASE")
+    return releases and Path(releases).resolve() / COMMITS[format_of(name)] / "build" / "bin" / "keelhold"
+
+
+def needs_release(test):
+    return pytest.mark.soak(pytest.mark.skipif(not release_of("stopped"), reason="`make soak` sets KEELHOLD_RELEASE")(test))
 
 
 class Fixture:
     """A genesis file fixes its addresses, so start one only in a network of the test's own."""
 
     def __init__(self, name, home):
-        self.name, self.home = name, home
-        with tarfile.open(FOLDER / f"{name}.tar.xz") as archive:
+        self.name, self.home, self.format, self.release = name, home, format_of(name), release_of(name)
+        with tarfile.open(archive_of(name)) as archive:
             archive.extractall(home)
         self.answers = json.loads((home / "answers" / "answers.json").read_text())
         self.journal = (home / "answers" / "journal.csv").read_text().splitlines()
@@ -35,24 +57,28 @@ class Fixture:
         self._running = {}
 
     def restore_images(self):
-        """Puts back the release's programs, which the archive leaves out. Only the release needs them."""
-        written = {}
-        for name, (source, suffix) in json.loads((self.home / "answers" / "images.json").read_text()).items():
-            path = self.home / name
-            path.parent.mkdir(exist_ok=True)
-            if (source, suffix) in written:
-                path.hardlink_to(written[source, suffix])
-                continue
-            content = (RELEASE_BUILD / "images" / source).read_bytes() + suffix.encode()
-            assert hashlib.sha256(content).hexdigest().startswith(path.parent.name), (
-                f"{source} of KEELHOLD_RELEASE is not the build that the fixture approved")
-            path.write_bytes(content)
-            written[source, suffix] = path
+        """The archive leaves the release's programs out, and no later build has their digests. So this approves anew."""
+        def admin(*words):
+            run(self.release, ["admin", *words, "--dir", self.dir], check=True)
+
+        motion = self.home / "restored-images.motion"
+        admin("approve-images", "--images", self.release.parents[1] / "images", "--propose", motion)
+        for operator in 0, 1:
+            admin("sign", motion, "--key",
+                  self.home / f"operator{operator}/key" if self.machines else self.dir / f"keys/operator-{operator}")
+        admin("submit", motion)
+        for machine in self.machines:
+            shutil.rmtree(machine / "images")
+            shutil.copytree(self.dir / "images", machine / "images", copy_function=os.link)
 
     def survivors(self, seats=range(4)):
-        """The flags that name the replicas' disks of `many-machines`."""
-        return [word for seat in seats for disks in sorted(self.home.glob(f"machines/seat{seat}-replica*/hosts/*/disks"))
-                for word in ("--survivor", f"{seat}={disks}")]
+        """The flags that name, on many machines, these seats' replicas' disks and witnesses, and all vaults' history."""
+        patterns = ["replica*/hosts/*/disks", *(["*/hosts/*/witness"] if self.format == 2 else [])]
+        vaults = self.home.glob("machines/*-vault*/" + ("hosts/*/disks" if self.format == 1 else "stores/*"))
+        return [*(word for seat in seats for pattern in patterns
+                  for folder in sorted(self.home.glob(f"machines/seat{seat}-{pattern}"))
+                  for word in ("--survivor", f"{seat}={folder}")),
+                *(word for folder in sorted(vaults) for word in ("--vault", folder))]
 
     def propose(self, *flags, seats=range(4)):
         """For `many-machines`: returns the handout, once two operators have checked and signed its motion."""
@@ -65,9 +91,9 @@ class Fixture:
         return handout
 
     def apply(self, machine, handout):
-        """A seat's first vault host is shown the other's disks."""
+        """In format 1, a seat's first vault host is shown the other's disks."""
         other = self.home.glob(f"machines/{machine.name.replace('vault0', 'vault1')}/hosts/*/disks")
-        vaults = [word for disks in other for word in ("--vault", disks)] if machine.name.endswith("vault0") else []
+        vaults = [word for disks in other for word in ("--vault", disks)] if machine.name.endswith("vault0") and self.format == 1 else []
         keelhold("upgrade", "--dir", machine, "--from", handout, *vaults)
 
     def upgrade(self, *flags):

@@ -58,7 +58,7 @@ std::vector<LogRecord> records_on(Files& disk, u64 number) {
 
 Bytes log_file_of(const std::vector<LogRecord>& records) {
   Bytes body;
-  for (const LogRecord& record : records) append_encoded(body, encode(record));
+  for (const LogRecord& record : records) append_encoded(body, encode_for(record, 1));
   Bytes frame = encode(u64{1});
   append_encoded(frame, u64{0});
   append_encoded(frame, static_cast<u32>(body.size()));
@@ -84,7 +84,7 @@ TEST(Replay, GivesTheHeaderOfALaterCheckpoint) {
     for (const LogRecord& record : records_on(disk, number)) {
       const auto* vote = std::get_if<OrderingRecord>(&record);
       const auto* batch = vote != nullptr ? std::get_if<Batch>(vote) : std::get_if<Batch>(&record);
-      if (batch != nullptr) batches[digest_of(*batch)] = *batch;
+      if (batch != nullptr) batches[digest_in(1, *batch)] = *batch;
       const auto* logged = std::get_if<LoggedBlock>(&record);
       if (logged != nullptr && logged->block.height <= wanted.height)
         state.execute(logged->block, state.gather(logged->block, batches).value());
