@@ -2,6 +2,8 @@
 
 Topic: Operators
 
+In this and other early entries, "format 2" is the ledger that was [released as format 3](bugs/w600-two-layouts-were-both-called-format-2.md).
+
 ## The problem
 607c68a6 wrote no version into any file. Its codec has no optional fields, so one new field makes a file undecodable, and that release took such a file for damage:
 a replica disowned its disk, and an agent wrote over its records. Witnesses then changed the log, the checkpoint's first page and the warden's state, and the ledger of

@@ -70,9 +70,9 @@ Expected<> write_format_line(const fs::path& toml_file, FormatLine line) {
 }
 
 Expected<u32> original_format(const Cluster& cluster, const ClusterDirectory& directory, u32 lowest_named) {
-  const Expected<u32> founded = fs::exists(directory.founding_motion())
-                                    ? founding_format(cluster, directory.founding_motion())
-                                    : lowest_named;
+  Expected<u32> founded = fs::exists(directory.founding_motion())
+                              ? founding_format(cluster, directory.founding_motion())
+                              : lowest_named;
   if (founded != 1U || !fs::exists(directory.upgrade_motion())) return founded;
   const auto earlier = load_motion(directory.upgrade_motion());
   KEELHOLD_TRY(earlier);
