@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "cli/options.hpp"
+#include "cluster/changeover.hpp"
 #include "cluster/local.hpp"
 #include "cluster/plain_words.hpp"
 #include "disaster/findings.hpp"
@@ -50,10 +51,7 @@ Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost)
   KEELHOLD_TRY(add_named("--store", options.stores, Role::vault, *survivors));
   survivors->ignored = {options.ignored.begin(), options.ignored.end()};
   KEELHOLD_TRY(check_every_disk_is_read(lost, *survivors));
-  for (const Seat seat : options.ignored) {
-    if (survivors->directories.erase(seat) == 0 && !own->directories.contains(seat))
-      return failure("--ignore-seat: seat {} is not among the survivors", seat);
-  }
+  for (const Seat seat : options.ignored) survivors->directories.erase(seat);
   survivors->trusted = options.trusted;
   survivors->accepted_locks = {options.accepted_locks.begin(), options.accepted_locks.end()};
   survivors->leave_out_unconfirmed = options.leave_out_unconfirmed;
@@ -134,6 +132,7 @@ void warn_of_earlier_run() {
 Expected<> recover_here(const Options& options, const ClusterDirectory& directory, Output& output) {
   const auto reservation = reserve_local(directory);
   KEELHOLD_TRY(reservation);
+  KEELHOLD_TRY(withdraw_unbegun_changeover(directory));
   Expected<Survivors> survivors;
   if (!fs::exists(directory.recovery_mark())) {
     const auto plan = load_plan(directory.plan());

@@ -1,5 +1,7 @@
 #pragma once
 
+// Finds whatever a recovery could use under a directory, so that none of it goes unread in silence.
+
 #include <filesystem>
 #include <functional>
 #include <set>
@@ -8,9 +10,24 @@
 
 namespace keelhold {
 
-// Every folder at or below `root` that holds a log, a checkpoint or a segment, by its canonical path. Links
-// are followed. Nothing is searched that `is_left_out` says so of. Fails if some folder cannot be searched.
-Expected<std::set<std::filesystem::path>> data_folders_under(
+// By their canonical paths.
+struct DataFolders {
+  std::set<std::filesystem::path> disks;  // hold a log, a checkpoint, a segment or a witness's copy
+  std::set<std::filesystem::path> stores;
+};
+
+// A folder that no recovery reads: what an upgrade has set aside, or a file system's `lost+found`.
+bool is_never_read(const std::filesystem::path& folder);
+
+// All at or below `root`. Links to folders are followed. Nothing is searched that `is_left_out` says so of.
+//
+// Fails, and names the place, where there may be data that no reader would see: in a folder that cannot be
+// searched, behind a link that leads nowhere, or behind one that stands for a file of a disk or a part of a
+// store.
+Expected<DataFolders> data_folders_under(
     const std::filesystem::path& root, const std::function<bool(const std::filesystem::path&)>& is_left_out);
+
+// Empty if the folder does not exist. Fails if it cannot be listed, or is a link that leads nowhere.
+Expected<std::set<std::filesystem::path>> entries_of(const std::filesystem::path& folder);
 
 }  // namespace keelhold

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <map>
 
+#include "cluster/data_folders.hpp"
 #include "cluster/first_store.hpp"
 #include "host/config.hpp"
 #include "host/disks.hpp"
@@ -17,6 +18,8 @@
 #include "os/units.hpp"
 #include "storage/checkpoint_file.hpp"
 #include "storage/first_disk.hpp"
+#include "storage/log_format.hpp"
+#include "storage/numbered_files.hpp"
 #include "vault/shell/bucket_config.hpp"
 #include "warden/shell/office.hpp"
 #include "witness/shell/run.hpp"
@@ -51,8 +54,36 @@ Expected<std::unique_ptr<Files>> open_first_disk(const fs::path& home, Bay bay) 
   return open_disk_files(disks.path(bay));
 }
 
-Expected<> add_host(const WardenSettings& settings, HostId host, const fs::path& home, u64 segments,
-                    FirstDisks& disks) {
+// The home's marks may be gone while its disks are not, as when those have a volume of their own. So all that
+// is written over must be what an interrupted run has left.
+Expected<> check_holds_no_votes(const Cluster& cluster, const WardenSettings& settings, const fs::path& home) {
+  const std::set<std::string> first_files{numbered_name(checkpoint_prefix, 0), numbered_name(log_prefix, 1)};
+  const auto in_the_way = [](const fs::path& path) {
+    return failure("{} is in the way: a host is provisioned once, before it has served any cluster", path.string());
+  };
+  const auto bays = entries_of(HostDisks(home).path(0).parent_path());
+  KEELHOLD_TRY(bays);
+  for (const fs::path& bay : *bays) {
+    if (is_never_read(bay) || fs::is_regular_file(bay)) continue;
+    const auto files = entries_of(bay);
+    KEELHOLD_TRY(files);
+    for (const fs::path& file : *files) {
+      const std::string name = file.filename();
+      if (!is_never_read(file) && !first_files.contains(name.substr(0, name.find(partial_suffix))))
+        return in_the_way(file);
+    }
+  }
+  if (!fs::exists(witness_directory(home))) return {};
+  const auto copies = open_disk_files(witness_directory(home));
+  KEELHOLD_TRY(copies);
+  for (const FoundCopy& copy : find_copies(cluster, settings.seat, **copies)) {
+    if (copy.owner.lease) return in_the_way(witness_directory(home));
+  }
+  return {};
+}
+
+// Changes nothing.
+Expected<> check_host(const Cluster& cluster, const WardenSettings& settings, HostId host, const fs::path& home) {
   if (!fs::exists(home / "agent.toml")) return failure("{} is not on this machine", home.string());
   if (fs::exists(home / done_mark) || fs::exists(home / "lock")) {
     return failure("{} has already been provisioned, or its agent has run", settings.hosts[host].name);
@@ -64,6 +95,13 @@ Expected<> add_host(const WardenSettings& settings, HostId host, const fs::path&
         "again",
         home.string());
   }
+  return check_holds_no_votes(cluster, settings, home);
+}
+
+Expected<> add_host(const Cluster& cluster, const WardenSettings& settings, HostId host, const fs::path& home,
+                    FirstDisks& disks) {
+  if (std::ranges::count(founding_witnesses(cluster.genesis().seats.at(settings.seat)), host) > 0)
+    disks.witnesses.emplace_back(settings.seat, home);
   if (settings.first_replica_place().host == host) {
     auto disk = open_first_disk(home, settings.first_replica_place().bay);
     KEELHOLD_TRY(disk);
@@ -71,7 +109,7 @@ Expected<> add_host(const WardenSettings& settings, HostId host, const fs::path&
     ++disks.count;
   }
   // The seat's vault hosts share the store, and the first fills it.
-  if (segments == 0 || host != settings.first_vault_host()) return {};
+  if (first_segments(cluster) == 0 || host != settings.first_vault_host()) return {};
   const auto agent = load_agent_config(home / "agent.toml");
   KEELHOLD_TRY(agent);
   KEELHOLD_TRY(prepare_store(agent->store));
@@ -183,25 +221,22 @@ Expected<std::size_t> provision(const ClusterDirectory& directory, const std::ve
 Expected<std::size_t> provision(const Cluster& cluster, const std::vector<WardenConfig>& seats,
                                 const ClusterDirectory& directory, const std::vector<std::string>& hosts,
                                 const fs::path& recovered) {
-  const SegmentNumber segments = first_segments(cluster);
-
-  FirstDisks disks;
-  std::vector<std::string> chosen;
+  std::map<std::string, std::pair<const WardenSettings*, HostId>> chosen;
   for (const WardenConfig& config : seats) {
     for (HostId host = 0; host < static_cast<HostId>(config.settings.hosts.size()); ++host) {
       const std::string& name = config.settings.hosts[host].name;
       if (!hosts.empty() && std::ranges::count(hosts, name) == 0) continue;
       KEELHOLD_TRY(check_first_hosts(cluster, config));
-      KEELHOLD_TRY(add_host(config.settings, host, directory.host_home(name), segments, disks));
-      const Seat seat = config.settings.seat;
-      if (std::ranges::count(founding_witnesses(cluster.genesis().seats.at(seat)), host) > 0)
-        disks.witnesses.emplace_back(seat, directory.host_home(name));
-      chosen.push_back(name);
+      KEELHOLD_TRY(check_host(cluster, config.settings, host, directory.host_home(name)));
+      chosen[name] = {&config.settings, host};
     }
   }
   for (const std::string& name : hosts) {
-    if (std::ranges::count(chosen, name) == 0) return failure("the cluster has no host named {}", name);
+    if (!chosen.contains(name)) return failure("the cluster has no host named {}", name);
   }
+  FirstDisks disks;
+  for (const auto& [name, host] : chosen)
+    KEELHOLD_TRY(add_host(cluster, *host.first, host.second, directory.host_home(name), disks));
   if (!fs::exists(recovered / stores_kept_mark)) KEELHOLD_TRY(check_room(cluster, disks.stores));
   KEELHOLD_TRY(cluster.genesis().descent ? write_recovered_disks(cluster, recovered, disks)
                                          : write_disks(cluster, directory, disks));
@@ -210,7 +245,7 @@ Expected<std::size_t> provision(const Cluster& cluster, const std::vector<Warden
     KEELHOLD_TRY(files);
     KEELHOLD_TRY(format_founding_copy(cluster, seat, **files));
   }
-  for (const std::string& name : chosen) {
+  for (const auto& [name, host] : chosen) {
     KEELHOLD_TRY(store_file(directory.host_home(name) / done_mark, {}, Readers::everyone));
   }
   return disks.count;

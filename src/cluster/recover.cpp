@@ -1,14 +1,11 @@
 #include "cluster/recover.hpp"
 
-#include <fcntl.h>
-#include <unistd.h>
-
+#include "cluster/changeover.hpp"
 #include "cluster/provision.hpp"
 #include "cluster/signs_of_life.hpp"
 #include "history/file_store.hpp"
 #include "history/store_builder.hpp"
 #include "os/cluster_files.hpp"
-#include "os/descriptor.hpp"
 #include "os/disk_files.hpp"
 #include "os/process_lock.hpp"
 
@@ -80,34 +77,6 @@ Expected<Motion> found(const Cluster& cluster, const ClusterDirectory& lost, con
   return load_motion(directory.founding_motion());
 }
 
-Expected<> sync_names(const fs::path& folder) {
-  return open_disk_files(folder).and_then([](const auto& files) { return files->sync_names(); });
-}
-
-// Whatever wrote it: copies, permissions and empty folders too.
-Expected<> sync_tree(const fs::path& root) {
-  const auto sync = [](const fs::path& path) -> Expected<> {
-    const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file || ::fsync(file.get()) != 0) return system_failure("cannot sync", path.native());
-    return {};
-  };
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(root)) {
-    if (!entry.is_symlink()) KEELHOLD_TRY(sync(entry.path()));
-  }
-  return sync(root);
-}
-
-// Once the genesis file is in `to`, all parts are.
-Expected<> move_parts(const ClusterDirectory& from, const ClusterDirectory& to, const fs::path& except = {}) {
-  for (const fs::path& part : from.parts()) {
-    if (part == except) continue;
-    KEELHOLD_TRY(sync_names(to.root()));
-    if (fs::exists(part)) fs::rename(part, to.root() / part.filename());
-  }
-  KEELHOLD_TRY(sync_names(from.root()));
-  return sync_names(to.root());
-}
-
 std::string kept_name(const Digest& lost) {
   return "lost-" + to_hex(lost).substr(0, 8);
 }
@@ -142,36 +111,29 @@ Expected<> link_stores(const ClusterDirectory& lost, const Survivors& survivors,
       return failure("--keep-stores: move {} to {}, where the new cluster will use it", given.path.string(),
                      lost.store(seat).string());
   }
-  fs::create_directories(next.root());
   fs::create_directory_symlink(fs::absolute(lost.stores()), next.stores());
   return {};
 }
 
-// Makes the whole new cluster aside, and then marks it. The mark names the folder for what it replaces, and
-// is empty if it replaces nothing.
+// Makes the whole new cluster aside, and then marks it.
 Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, const ClusterPlan& asked,
                    const std::optional<fs::path>& images, const ClusterDirectory& directory) {
   const auto cluster = load_cluster(lost.genesis());
   KEELHOLD_TRY(cluster);
-  // finish() would take it for its own work, and there is no way back once the new cluster is marked.
-  if (const fs::path kept = directory.root() / kept_name(cluster->id());
-      directory.root() == lost.root() && fs::exists(ClusterDirectory(kept).genesis()))
-    return failure("{} is in the way, from an earlier recovery of this cluster: move it elsewhere",
-                   kept.string());
   // What it saved after its disks were copied would be lost, and it could pay out beside the new one.
   KEELHOLD_TRY(check_silent(*cluster, lost));
   const auto plan = adapt(asked, *cluster, lost);
   KEELHOLD_TRY(plan);
   const ClusterDirectory next(directory.next_cluster());
-  fs::remove_all(next.root());
+  const Changeover changeover{directory.root() == lost.root() ? kept_name(cluster->id()) : "", survivors.keep_stores};
+  KEELHOLD_TRY(begin_changeover(directory, changeover));
   // Such a cluster is started by `up`, and no machine joins it.
   const bool is_local = directory.root() == lost.root() || (plan->one_machine && !plan->keys);
-  if (survivors.keep_stores && is_local) KEELHOLD_TRY(link_stores(lost, survivors, next));
-  if (const auto founding = found(*cluster, lost, survivors, *plan, images, next); !founding) {
-    fs::remove_all(next.root());
+  const Expected<> linked = survivors.keep_stores && is_local ? link_stores(lost, survivors, next) : Expected<>{};
+  if (const auto founding = linked.and_then([&] { return found(*cluster, lost, survivors, *plan, images, next); }); !founding) {
+    KEELHOLD_TRY(discard_next_cluster(directory));
     return tl::unexpected(founding.error());
   }
-  std::string kept;
   if (is_local) KEELHOLD_TRY(provision(next, {}));
   if (survivors.keep_stores && directory.root() == lost.root()) fs::remove(next.stores());
   if (directory.root() == lost.root()) {
@@ -179,45 +141,10 @@ Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, con
       if (file != end_of_stores_file(next) && file.filename() != stores_kept_mark) fs::remove(file);
     }
     KEELHOLD_TRY(note_survivors(*cluster, lost, survivors, next));
-    kept = kept_name(cluster->id());
   }
-  KEELHOLD_TRY(sync_tree(next.root()));
-  KEELHOLD_TRY(sync_names(directory.root()));
-  return store_file(directory.recovery_mark(), bytes_of(kept), Readers::owner);
-}
-
-// Without its wardens' keys the old cluster can never run beside the new.
-Expected<> destroy_wardens_keys(const ClusterDirectory& kept) {
-  if (!fs::exists(kept.wardens())) return {};
-  for (const fs::directory_entry& home : fs::directory_iterator(kept.wardens())) {
-    if (!home.is_directory()) continue;
-    for (const fs::directory_entry& file : fs::directory_iterator(home)) {
-      if (file.path().filename().native().starts_with("key")) fs::remove(file);
-    }
-    KEELHOLD_TRY(sync_names(home));
-  }
-  return {};
-}
-
-// Puts a marked cluster in its place. It may be repeated, wherever it was cut short.
-Expected<> finish(const ClusterDirectory& directory) {
-  if (fs::exists(directory.recovery_mark())) {
-    const auto name = load_file(directory.recovery_mark(), kib);
-    KEELHOLD_TRY(name);
-    KEELHOLD_TRY(sync_names(directory.next_cluster()));
-    if (!name->empty()) {
-      const ClusterDirectory kept(directory.root() / std::string(name->begin(), name->end()));
-      const bool keeps_stores =
-          fs::exists(ClusterDirectory(directory.next_cluster()).recovered() / stores_kept_mark);
-      if (!fs::exists(kept.genesis()))
-        KEELHOLD_TRY(move_parts(directory, kept, keeps_stores ? directory.stores() : fs::path()));
-      KEELHOLD_TRY(sync_names(kept.root()));
-      KEELHOLD_TRY(destroy_wardens_keys(kept));
-    }
-    KEELHOLD_TRY(move_parts(ClusterDirectory(directory.next_cluster()), directory));
-  }
-  fs::remove_all(directory.next_cluster());
-  return sync_names(directory.root());
+  // It may have been started while its journal was executed again.
+  KEELHOLD_TRY(check_silent(*cluster, lost));
+  return commit_changeover(directory, changeover);
 }
 
 bool has_keys(const Motion& motion, const Founding& founding, const PlanKeys& keys) {
@@ -237,13 +164,13 @@ Expected<> check_is_repeat(const ClusterDirectory& lost, const Survivors& surviv
   const auto cluster = load_cluster(lost.genesis());
   KEELHOLD_TRY(cluster);
   KEELHOLD_TRY(check_silent(*cluster, lost));
-  KEELHOLD_TRY(load_cluster(directory.genesis()));
+  KEELHOLD_TRY(load_cluster(newest_part(directory, directory.genesis())));
   auto plan = adapt(asked, *cluster, lost);
   KEELHOLD_TRY(plan);
   const auto findings = examine(lost, survivors);
   KEELHOLD_TRY(findings);
-  const auto motion = load_motion(directory.founding_motion());
-  const auto made = load_plan(directory.plan());
+  const auto motion = load_motion(newest_part(directory, directory.founding_motion()));
+  const auto made = load_plan(newest_part(directory, directory.plan()));
   if (motion && made && findings->is_stated_in(*motion)) {
     const auto& founding = std::get<Founding>(motion->matter);
     const auto compilations = compilations_in(images);
@@ -296,14 +223,14 @@ Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& sur
   KEELHOLD_TRY(open_disk_files(directory.root()));
   const auto lock = take_process_lock(directory.up_lock());
   if (!lock) return in_context("another command may be at work there", lock.error());
-  if (fs::exists(directory.recovery_mark())) KEELHOLD_TRY(finish(directory));
-  if (fs::exists(directory.genesis())) {
+  // The old cluster may have served since a run was cut short, so nothing is finished unchecked.
+  if (fs::exists(newest_part(directory, directory.genesis()))) {
     KEELHOLD_TRY(check_is_repeat(lost, survivors, plan, images, directory));
   } else {
     KEELHOLD_TRY(directory.check_vacant());
     KEELHOLD_TRY(prepare(lost, survivors, plan, images, directory));
   }
-  KEELHOLD_TRY(finish(directory));
+  KEELHOLD_TRY(finish_changeover(directory));
   return load_motion(directory.founding_motion());
 }
 
@@ -314,7 +241,7 @@ Expected<fs::path> recover_in_place(const ClusterDirectory& directory, const Sur
     KEELHOLD_TRY(plan);
     KEELHOLD_TRY(prepare(directory, survivors, *plan, images, directory));
   }
-  KEELHOLD_TRY(finish(directory));
+  KEELHOLD_TRY(finish_changeover(directory));
   return load_cluster(directory.genesis()).map([&](const Cluster& cluster) {
     return directory.root() / kept_name(cluster.genesis().descent->parent);
   });

@@ -39,9 +39,10 @@ Expected<> open_disks_under(Seat seat, const fs::path& folder, int depth, OpenDi
   if (!open.folders.insert(fs::weakly_canonical(folder)).second) return {};
   auto files = open_disk_files(folder);
   KEELHOLD_TRY(files);
-  open.disks.push_back({seat, open.files.emplace_back(std::move(*files)).get()});
+  open.disks.push_back(
+      {seat, open.files.emplace_back(std::move(*files)).get(), Role::replica, nullptr, folder});
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-    if (depth < deepest_disk && !entry.is_symlink() && entry.is_directory())
+    if (depth < deepest_disk && !entry.is_symlink() && entry.is_directory() && !is_never_read(entry))
       KEELHOLD_TRY(open_disks_under(seat, entry.path(), depth + 1, open));
   }
   return {};
@@ -50,7 +51,7 @@ Expected<> open_disks_under(Seat seat, const fs::path& folder, int depth, OpenDi
 Expected<> open_store(Seat seat, const fs::path& folder, OpenDisks& open) {
   const auto reader = open_existing_store(folder);
   if (!reader) return in_context("--store", reader.error());
-  open.disks.push_back({seat, nullptr, Role::vault, open.stores.emplace_back(*reader).get()});
+  open.disks.push_back({seat, nullptr, Role::vault, open.stores.emplace_back(*reader).get(), folder});
   return {};
 }
 
@@ -146,6 +147,72 @@ std::optional<std::pair<Seat, Role>> owner_of(const Cluster& cluster, std::strin
   return std::nullopt;
 }
 
+struct Home {
+  fs::path path;
+  Seat seat = 0;
+  Role role = Role::replica;
+  Expected<AgentConfig> config;
+};
+
+// Those whose names say whose they are.
+Expected<std::vector<Home>> homes_in(const Cluster& cluster, const ClusterDirectory& directory) {
+  const auto paths = entries_of(directory.hosts());
+  KEELHOLD_TRY(paths);
+  std::vector<Home> homes;
+  for (const fs::path& path : *paths) {
+    const auto owner = owner_of(cluster, path.filename().native());
+    // Only the agent can write this file, so a name that it contradicts says nothing.
+    const auto config = load_agent_config(path / "agent.toml");
+    if (config && owner != std::pair(config->seat, config->role)) continue;
+    if (owner) homes.push_back({path, owner->first, owner->second, config});
+  }
+  return homes;
+}
+
+// Every place where the directory has a seat's files, or would have them, whatever is there now.
+std::multimap<Seat, fs::path> places_in(const Cluster& cluster, const ClusterDirectory& directory,
+                                        const std::vector<Home>& homes) {
+  std::multimap<Seat, fs::path> places;
+  for (const Home& home : homes) {
+    places.emplace(home.seat, home.path);
+    if (home.config && home.role == Role::vault)
+      places.emplace(home.seat, home.config->store.lexically_normal());
+  }
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) places.emplace(seat, directory.store(seat));
+  return places;
+}
+
+Expected<> check_all_are_read(const DataFolders& found, const fs::path& root, const Survivors& read,
+                              const std::vector<Home>& homes) {
+  const auto is_given = [&](Role role, const auto& reaches) {
+    return std::ranges::any_of(read.directories, [&](const auto& given) {
+      return given.second.role == role && reaches(given.second.path);
+    });
+  };
+  const auto unread = [&](const fs::path& folder, const char* kind, const char* flag) {
+    return failure(
+        "{} is a {} that {} leads to, and its name does not say whose: name it with {}, beside every other "
+        "surviving disk. If it is a backup's, or you mean to give it up, move it out of there",
+        folder.string(), kind, root.string(), flag);
+  };
+  std::error_code differs;
+  for (const fs::path& folder : found.disks) {
+    // A vault's files never count as a replica's, whatever they look like.
+    if (is_given(Role::vault, [&](const fs::path& store) { return lies_within(folder, store); })) continue;
+    const auto is_its_witness = [&](const Home& home) {
+      return fs::equivalent(witness_directory(home.path), folder, differs);
+    };
+    if (!is_given(Role::replica, [&](const fs::path& top) { return is_searched_from(top, folder); }) &&
+        std::ranges::none_of(homes, is_its_witness))
+      return unread(folder, "disk", "--survivor");
+  }
+  for (const fs::path& folder : found.stores) {
+    if (!is_given(Role::vault, [&](const fs::path& store) { return fs::equivalent(store, folder, differs); }))
+      return unread(folder, "store", "--store, outside every --survivor directory");
+  }
+  return {};
+}
+
 // Whichever disks are named: a backup's witnesses are only older, and the true ones show a backup for what it
 // is. The exception is a trusted disk that shows a fork, since its witnesses have gone on with the other
 // side.
@@ -154,15 +221,14 @@ Expected<> open_own_witnesses(const Cluster& cluster, const ClusterDirectory& di
   const bool trusts_a_fork = std::ranges::any_of(open.disks, [&](const SurvivingDisk& disk) {
     return disk.seat == survivors.trusted && disk.role == Role::replica && disk.files->open(fork_notice_name);
   });
-  std::error_code none;
-  for (const fs::path& home : fs::directory_iterator(directory.hosts(), none)) {
-    const auto owner = owner_of(cluster, home.filename().native());
-    if (!owner || !survivors.directories.contains(owner->first) ||
-        (trusts_a_fork && owner->first == survivors.trusted) ||
-        !fs::is_directory(witness_directory(home), none))
+  const auto homes = homes_in(cluster, directory);
+  KEELHOLD_TRY(homes);
+  for (const Home& home : *homes) {
+    if (survivors.ignored.contains(home.seat) || (trusts_a_fork && home.seat == survivors.trusted) ||
+        !fs::is_directory(witness_directory(home.path)))
       continue;
     open.limit = open.disks.size() + most_folders;
-    KEELHOLD_TRY(open_disks_under(owner->first, witness_directory(home), deepest_disk, open));
+    KEELHOLD_TRY(open_disks_under(home.seat, witness_directory(home.path), deepest_disk, open));
   }
   return {};
 }
@@ -309,8 +375,9 @@ Expected<> note_survivors(const Cluster& cluster, const ClusterDirectory& lost, 
 Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
+  const auto homes = homes_in(*cluster, directory);
+  KEELHOLD_TRY(homes);
   Survivors survivors;
-  std::error_code none;
   const auto add = [&](Seat seat, const fs::path& folder, Role role) {
     // One that cannot be looked at is not absent, but --ignore-seat must get past it.
     std::error_code error;
@@ -322,52 +389,55 @@ Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
       survivors.directories.emplace(
           seat, Survivors::Directory{role == Role::vault ? folder.lexically_normal() : folder, role});
   };
-  for (const fs::directory_entry& home : fs::directory_iterator(directory.hosts(), none)) {
-    const auto owner = owner_of(*cluster, home.path().filename().native());
-    // Only the agent can write this file, so a name that it contradicts says nothing.
-    const auto config = load_agent_config(home.path() / "agent.toml");
-    if (config && owner != std::pair(config->seat, config->role)) continue;
-    if (owner && owner->second == Role::replica) add(owner->first, home.path() / "disks", Role::replica);
-    if (config && config->role == Role::vault) add(config->seat, config->store, Role::vault);
+  for (const Home& home : *homes) {
+    if (home.role == Role::replica) add(home.seat, home.path / "disks", Role::replica);
+    if (home.config && home.role == Role::vault) add(home.seat, home.config->store, Role::vault);
   }
   for (Seat seat = 0; seat < cluster->seats(); ++seat) add(seat, directory.store(seat), Role::vault);
   return survivors;
 }
 
 Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Survivors& named) {
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
+  if (!named.ignored.empty() && *named.ignored.rbegin() >= cluster->seats())
+    return failure("--ignore-seat: seat {} is not among the survivors", *named.ignored.rbegin());
+  const auto homes = homes_in(*cluster, directory);
+  KEELHOLD_TRY(homes);
+  const auto hidden = [](const Error& cause) {
+    return failure("{}: mend that or move it away, or leave its seat out with --ignore-seat", cause.message);
+  };
+  // Only this file says where the host's store is.
+  for (const Home& home : *homes) {
+    if (home.role == Role::vault && !home.config && !named.ignored.contains(home.seat) &&
+        fs::exists(home.path / "agent.toml"))
+      return hidden(home.config.error());
+  }
   auto all = survivors_in(directory);
   KEELHOLD_TRY(all);
-  std::vector<fs::path> roots;
-  std::vector<fs::path> left_out;
-  std::error_code none;
-  for (const auto& [seat, own] : all->directories) {
-    if (named.ignored.contains(seat) && own.role == Role::replica) left_out.push_back(own.path.parent_path());
+  all->directories.insert(named.directories.begin(), named.directories.end());
+  std::set<fs::path> roots;
+  for (const fs::path& folder : {directory.hosts(), directory.stores()}) {
+    auto entries = entries_of(folder);
+    KEELHOLD_TRY(entries);
+    roots.merge(*entries);
   }
-  for (const fs::path& home : fs::directory_iterator(directory.hosts(), none)) roots.push_back(home);
-  for (const auto& [seat, given] : named.directories) {
-    if (given.role == Role::vault) continue;
-    (named.ignored.contains(seat) ? left_out : roots).push_back(given.path);
-    all->directories.emplace(seat, given);
+  std::multimap<Seat, fs::path> places = places_in(*cluster, directory, *homes);
+  for (const auto& [seat, given] : named.directories) places.emplace(seat, given.path);
+  std::set<fs::path> left_out;
+  for (const auto& [seat, place] : places) {
+    if (std::error_code nowhere; named.ignored.contains(seat)) {
+      roots.erase(place);
+      left_out.insert(fs::canonical(place, nowhere));
+    } else {
+      roots.insert(place);
+    }
   }
-  const auto is_left_out = [&](const fs::path& folder) {
-    if (folder.filename() == before_upgrade_name) return true;
-    return std::ranges::any_of(left_out, [&](const fs::path& outer) { return lies_within(folder, outer); });
-  };
   for (const fs::path& root : roots) {
-    const auto folders = data_folders_under(root, is_left_out);
-    if (!folders) {
-      return failure("{}: mend that or move it away, or leave its seat out with --ignore-seat",
-                     folders.error().message);
-    }
-    for (const fs::path& folder : *folders) {
-      const auto reaches_it = [&](const auto& given) { return is_searched_from(given.second.path, folder); };
-      if (std::ranges::any_of(all->directories, reaches_it)) continue;
-      return failure(
-          "{} is a disk that {} leads to, and its name does not say whose: name it with --survivor, "
-          "beside every other surviving disk. If it is a backup's, or you mean to give it up, move it out of "
-          "there",
-          folder.string(), root.string());
-    }
+    const auto found =
+        data_folders_under(root, [&](const fs::path& folder) { return left_out.contains(folder); });
+    if (!found) return hidden(found.error());
+    KEELHOLD_TRY(check_all_are_read(*found, root, *all, *homes));
   }
   return {};
 }

@@ -27,9 +27,9 @@ struct Survivors {
 
 // The hosts' homes that are in the directory.
 Expected<Survivors> survivors_in(const ClusterDirectory& directory);
-// Fails if some disk under the directory's hosts, or under one of `named`, is found from neither: its host
-// was added under another name, or it lies behind a link or too deep. `named` still has its ignored seats'
-// disks.
+// Fails if a disk, a witness's folder or a store, or a part of one, may lie among the directory's hosts and
+// stores or under one of `named`, and would be read from neither: its host was added under another name, it
+// lies behind a link or too deep, or it cannot be searched. `named` still has its ignored seats' disks.
 Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Survivors& named);
 
 Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,

@@ -96,10 +96,19 @@ class Reader {
     std::map<Incarnation, std::size_t> witnesses;  // how many each of its logs names
   };
 
+  // What is found on the replica's disk that is being read.
+  struct Findings {
+    std::set<LogFlaw::Kind> flaws;
+    bool has_lease = false;
+    bool has_own_log = false;
+    bool is_of_other_release = false;
+  };
+
   // As a replica that resumes joins them with its log. Witnesses also keep the copies of replicas that have
   // been wiped, which an intruder may have written, so those from before every log count for nothing.
   void join_copies(Seat seat) {
     const Load& load = loads_[seat];
+    for (const WitnessedVotes& copy : load.copies) remains_.copies.emplace(seat, copy);
     if (load.witnesses.empty()) return;
     for (const WitnessedVotes& copy : load.copies) {
       if (copy.incarnation < load.witnesses.begin()->first) continue;
@@ -117,29 +126,46 @@ class Reader {
   bool read_replica(const SurvivingDisk& disk, const std::vector<std::string>& names) {
     Verifier verifier(cluster_);
     const auto claimant = claimant_of(verifier, disk.seat, *disk.files);
-    if (!claimant) remains_.flaws.insert({disk.seat, LogFlaw::Kind::unreadable});
-    if (is_from_other_release(claimant)) remains_.other_release.insert(disk.seat);
-    const Author author{disk.seat, claimant.value_or(std::nullopt).value_or(first_incarnation)};
+    const auto upgrade = upgrade_on(cluster_, *disk.files);
+    found_ = {.has_lease = claimant && *claimant,
+              .is_of_other_release = is_from_other_release(claimant) || is_from_other_release(upgrade)};
+    if (!claimant || (!found_.has_lease && !upgrade)) found_.flaws.insert(LogFlaw::Kind::unreadable);
+    Author author{disk.seat, first_incarnation};
+    if (const std::optional<UpgradeTerms> terms = upgrade.value_or(std::nullopt)) {
+      author.incarnation = terms->first_incarnation_of(disk.seat);
+      remains_.first_heights[disk.seat] = std::max(remains_.first_heights[disk.seat], terms->first_height());
+    }
+    author.incarnation = claimant.value_or(std::nullopt).value_or(author.incarnation);
     bool is_foreign = false;
     for (const u64 number : numbers_among(names, log_prefix))
       is_foreign = !read_log(disk, author, number) || is_foreign;
     if (is_foreign) {
       remains_.flaws.insert({disk.seat, LogFlaw::Kind::foreign});
-      return false;
+    } else {
+      read_checkpoints(disk, author, names);
     }
+    if (found_.is_of_other_release) remains_.other_release[disk.seat].insert(disk.name);
+    const auto owner = found_.has_lease || found_.has_own_log ? std::optional(author.incarnation) : std::nullopt;
+    for (const LogFlaw::Kind kind : found_.flaws) {
+      remains_.flaws.insert({disk.seat, kind});
+      remains_.disk_flaws.push_back({{disk.seat, kind}, disk.name, owner});
+    }
+    return !is_foreign;
+  }
+
+  void read_checkpoints(const SurvivingDisk& disk, Author author, const std::vector<std::string>& names) {
     Load& load = loads_[disk.seat];
     for (const u64 height : numbers_among(names, checkpoint_prefix)) {
       if (++load.checkpoints > checkpoints_per_seat) break;
       const auto file = CheckpointFile::open(*disk.files, Height{height});
       note_reach(disk.seat, Height{height});
-      if (is_from_other_release(file)) remains_.other_release.insert(disk.seat);
+      if (is_from_other_release(file)) found_.is_of_other_release = true;
       if (!file) continue;
       remains_.checkpoints[file->name()].emplace(author, *file);
       const Roster roster = roster_in(*file).value_or(Roster{});
       for (std::size_t member = 0; member < roster.size(); ++member)
         note_seated(disk.seat, member, roster[member]);
     }
-    return true;
   }
 
   // False for the log of another cluster or seat, which would let one disk speak twice.
@@ -148,7 +174,7 @@ class Reader {
     const auto file = disk.files->open(numbered_name(log_prefix, number));
     const auto size = file.and_then([](const auto& opened) { return opened->size(); });
     if (!size) {
-      remains_.flaws.insert({seat, LogFlaw::Kind::unreadable});
+      found_.flaws.insert(LogFlaw::Kind::unreadable);
       return true;
     }
     Load& load = loads_[seat];
@@ -168,8 +194,8 @@ class Reader {
             load.log_bytes += bytes;
           return load.log_bytes <= log_bytes_per_seat;
         });
-    if (has_other_records) remains_.other_release.insert(seat);
-    if (flaw || !is_own) remains_.flaws.insert({seat, flaw.value_or(LogFlaw::Kind::damaged)});
+    if (has_other_records) found_.is_of_other_release = true;
+    if (flaw || !is_own) found_.flaws.insert(flaw.value_or(LogFlaw::Kind::damaged));
     return is_own.value_or(true);
   }
 
@@ -182,11 +208,12 @@ class Reader {
   }
 
   bool keep_start(Author author, const LogStart& start) {
-    if (start.unfit) remains_.flaws.insert({author.seat, LogFlaw::Kind::forgetful});
+    if (start.unfit) found_.flaws.insert(LogFlaw::Kind::forgetful);
     // A disk that has lost its lease passes for the first, so its votes are not heard. An older copy of it
     // must not then make the seat's log look whole.
-    if (author.incarnation == first_incarnation && start.incarnation > first_incarnation)
-      remains_.flaws.insert({author.seat, LogFlaw::Kind::unreadable});
+    if (!found_.has_lease && start.incarnation > author.incarnation)
+      found_.flaws.insert(LogFlaw::Kind::unreadable);
+    found_.has_own_log = found_.has_own_log || start.incarnation == author.incarnation;
     note_reach(author.seat, start.executed);
     remains_.survivors.insert(author.seat);
     if (start.incarnation == author.incarnation)
@@ -228,6 +255,7 @@ class Reader {
 
   const Cluster& cluster_;
   std::vector<Load> loads_;  // by seat
+  Findings found_;
   Remains remains_;
 };
 

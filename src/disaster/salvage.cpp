@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "audit/any_entry.hpp"
 #include "disaster/findings.hpp"
 #include "disaster/reenactment.hpp"
@@ -40,7 +42,7 @@ tl::unexpected<Error> disputed(std::string_view what) {
 
 tl::unexpected<Error> disputed(const Remains& remains, const Trail& trail, const LockChoices& choices) {
   std::string what;
-  for (const LogFlaw& flaw : remains.flaws) what += to_string(flaw) + "; ";
+  for (const LogFlaw& flaw : trail.flaws) what += to_string(flaw) + "; ";
   what += *trail.dispute;
   if (!trail.is_dispute_about_locks) return disputed(what);
   if (!choices.accepted.empty()) {
@@ -67,7 +69,7 @@ std::vector<Seat> survivors_of(const Remains& remains) {
 
 // Every survivor that is not shown to be a witness has a flaw, so whatever is unknown lowers the claim.
 std::vector<LogFlaw> flaws_of(const Cluster& cluster, const Remains& remains, const Trail& trail) {
-  std::set<LogFlaw> flaws = remains.flaws;
+  std::set<LogFlaw> flaws = trail.flaws;
   for (const Seat seat : trail.unfollowed) flaws.insert({seat, LogFlaw::Kind::unfollowed});
   for (const Seat seat : remains.survivors) {
     if (!trail.witnesses.contains(seat) && !trail.unfollowed.contains(seat))
@@ -84,16 +86,20 @@ std::vector<LogFlaw> flaws_of(const Cluster& cluster, const Remains& remains, co
 
 // Damage may hide a saved transfer, unless the intact logs include f + 1 honest ones. To trust a seat is to
 // give up what the others hold anyway. A torn write is what a power cut leaves, so that is only reported.
-Expected<> check_damage(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted) {
-  const std::vector<LogFlaw> flaws(remains.flaws.begin(), remains.flaws.end());
+Expected<> check_damage(const Cluster& cluster, const Remains& remains, const Trail& trail, std::optional<Seat> trusted) {
+  const std::vector<LogFlaw> flaws(trail.flaws.begin(), trail.flaws.end());
   if (!trusted && intact_logs(survivors_of(remains), flaws).size() >= cluster.quorum()) return {};
   for (const LogFlaw& flaw : flaws) {
     const bool is_damage = flaw.kind == LogFlaw::Kind::unreadable || flaw.kind == LogFlaw::Kind::damaged;
     if (!is_damage || flaw.seat != trusted.value_or(flaw.seat)) continue;
+    std::set<std::string> disks;
+    for (const Remains::DiskFlaw& found : remains.disk_flaws) {
+      if (found.flaw == flaw) disks.insert(found.disk);
+    }
     return failure(
-        "{}, so a saved transfer may be missing: copy that disk again or add other survivors, or else read "
-        "--examine and add --accept-damage",
-        to_string(flaw));
+        "{}, so a saved transfer may be missing: copy that disk again ({}) or add other survivors, or else "
+        "read --examine and add --accept-damage",
+        to_string(flaw), fmt::join(disks, ", "));
   }
   return {};
 }
@@ -325,7 +331,10 @@ Expected<Salvaged> salvage_stores(const Cluster& cluster, const SalvageOrders& o
 
 std::set<Seat> blank_logs(const Remains& remains) {
   std::set<Seat> seats = remains.survivors;
-  std::erase_if(seats, [&](Seat seat) { return remains.reach.at(seat) > Height{}; });
+  std::erase_if(seats, [&](Seat seat) {
+    const auto first = remains.first_heights.find(seat);
+    return remains.reach.at(seat) > (first != remains.first_heights.end() ? first->second : Height{});
+  });
   for (const auto& [height, held] : remains.locks) {
     if (!held.is_from_witness) seats.erase(held.author.seat);
   }
@@ -338,10 +347,9 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
   // Taken for damage, such files would be given up with all that they hold.
   if (!remains->other_release.empty()) {
     return failure(
-        "seats {} have files from another release of Keelhold: recover with the release that wrote them. If "
-        "an "
-        "intruder did, remove that disk from the copy, or add --ignore-seat",
-        remains->other_release);
+        "seats {{{}}} have files from another release of Keelhold: recover with the release that wrote them. If "
+        "an intruder did, remove that disk from the copy, or add --ignore-seat. The first is in {}",
+        fmt::join(std::views::keys(remains->other_release), ", "), *remains->other_release.begin()->second.begin());
   }
   if (const std::set<Seat> blank = blank_logs(*remains); blank.size() > orders.most_blank_logs) {
     for (const Seat seat : blank) remains->flaws.insert({seat, LogFlaw::Kind::unseated});
@@ -352,9 +360,10 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
   }
   Trail checked = follow_trail(cluster, *remains, {});
   if (checked.state) KEELHOLD_TRY(check_runnable(checked.state->ledger()));
-  if (orders.refuse_damage) KEELHOLD_TRY(check_damage(cluster, *remains, orders.trusted));
   Trail believed = checked.dispute ? follow_trail(cluster, *remains, orders.trusted, orders.locks) : Trail{};
   if (believed.state) KEELHOLD_TRY(check_runnable(believed.state->ledger()));
+  Trail& trail = checked.dispute ? believed : checked;
+  if (orders.refuse_damage) KEELHOLD_TRY(check_damage(cluster, *remains, trail, orders.trusted));
   if (believed.dispute)
     return orders.trusted ? failure("{}", *believed.dispute) : disputed(*remains, believed, orders.locks);
   if (checked.dispute && orders.trusted && !believed.state && remains->survivors.contains(*orders.trusted)) {
@@ -363,7 +372,6 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
         "stores alone",
         *orders.trusted);
   }
-  Trail& trail = checked.dispute ? believed : checked;
   const JournalPrefix proved = checked.proved;
   if (!trail.state && orders.trusted)
     return salvage_stores(cluster, orders, sink, *remains, std::move(trail), proved);

@@ -55,6 +55,8 @@ class Tracker {
     }
     look_further();
     find_witnesses();
+    weigh_flaws();
+    if (!trail_.dispute && is_complete()) hear_every_witness();
     if (doubt_ && !trail_.dispute && !is_complete() && !ends_at_doubt()) {
       trail_.dispute = fmt::format("{} (the last block that each seat executed: {}, and locked: {})", *doubt_,
                                    remains_.reach, last_locked_);
@@ -235,7 +237,7 @@ class Tracker {
   // Then f + 1 honest seats have been heard, and one of them would have shown any rival that was decided.
   bool is_complete() const {
     const std::vector<Seat> intact = intact_logs({trail_.witnessed.begin(), trail_.witnessed.end()},
-                                                 {remains_.flaws.begin(), remains_.flaws.end()});
+                                                 {trail_.flaws.begin(), trail_.flaws.end()});
     return intact.size() >= cluster_.quorum();
   }
 
@@ -342,6 +344,44 @@ class Tracker {
       if (remains_.witnessed.contains({seat, trail_.certain->terms.roster[seat]}))
         trail_.witnessed.insert(seat);
     }
+  }
+
+  // A seat has other disks than its seated replica's, which a stop may catch half written or half wiped.
+  // Their flaws hide nothing if the owner is certain to have been replaced, or if the seated replica's log and
+  // witnesses show all of the seat's votes.
+  bool may_hide_votes(const Remains::DiskFlaw& found) const {
+    if (!trail_.certain) return true;
+    const Incarnation seated = trail_.certain->terms.roster[found.flaw.seat];
+    if (found.owner && *found.owner <= seated) return *found.owner == seated;
+    return !trail_.witnessed.contains(found.flaw.seat);
+  }
+
+  void weigh_flaws() {
+    trail_.flaws = remains_.flaws;
+    for (const Remains::DiskFlaw& found : remains_.disk_flaws) trail_.flaws.erase(found.flaw);
+    for (const Remains::DiskFlaw& found : remains_.disk_flaws) {
+      if (may_hide_votes(found)) trail_.flaws.insert(found.flaw);
+    }
+  }
+
+  // Any 2f + 1 true logs have every decided block, and the batches of every lock. So a witness that shows more
+  // refutes them, or lies, even if its own seat has no log left.
+  void hear_every_witness() {
+    const StateMachine& state = *trail_.state;
+    const auto lacks_batches = [&](const Lock& lock) {
+      return lock.block.height == state.height() + 1 && is_valid(verifier_, state.chain().terms, lock) &&
+             !gather(lock.block);
+    };
+    std::set<Seat> ahead;
+    for (const auto& [seat, copy] : remains_.copies) {
+      if (copy.incarnation < state.chain().terms.roster[seat]) continue;
+      if (copy.decided > state.height() || std::ranges::any_of(copy.locks, lacks_batches)) ahead.insert(seat);
+    }
+    if (ahead.empty()) return;
+    trail_.dispute = fmt::format(
+        "the witnesses of seats {} show blocks after {}, which no log has, so the logs of seats {} may have "
+        "been rolled back. Look for later disks. If there are none",
+        ahead, state.height(), trail_.witnessed);
   }
 
   const Cluster& cluster_;

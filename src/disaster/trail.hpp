@@ -42,6 +42,7 @@ struct Trail {
   std::set<Seat>
       witnessed;  // those of them whose copies of votes were read, so that no rollback hides a lock
   std::set<Seat> unfollowed;  // say that they have blocks which the trail may lack
+  std::set<LogFlaw> flaws;    // those of the remains that may hide a vote which counts
   // Some seat says more, or otherwise, and only the operators can say whether it lies.
   std::optional<std::string> dispute;
   bool is_dispute_about_locks = false;  // then LockChoices can settle it

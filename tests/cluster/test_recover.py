@@ -13,6 +13,7 @@ from harness.machines import Machines, People, admin, join, wait_until_whole
 from harness.stores import lose_disks
 from harness.trace import Row
 from harness.waiting import wait_until
+from test_recover_accounts_for_everything import kill_at_move
 
 
 def wait_for_history(cluster):
@@ -188,12 +189,14 @@ def test_two_seats_of_four_are_lost_and_then_three(new_cluster, scratch):
     lose_disks(cluster, 1, 2, 3)
     assert "--trust-seat" in cluster.run("recover", check=False).stderr
     assert "not among the survivors" in cluster.run("recover", "--trust-seat", 1, check=False).stderr
-    # Something in the way stops it half way through swapping the clusters.
+    # Something in the way stops it before it moves anything, and a kill half way through swapping the clusters.
     obstacle = cluster.dir / f"lost-{admin('show', cluster.dir / 'genesis')['cluster'][:8]}" / "hosts"
     (obstacle / "something").mkdir(parents=True)
-    assert cluster.run("recover", "--trust-seat", 0, check=False).returncode != 0
-    assert "cut short" in cluster.run("up", "--detach", check=False).stderr
+    assert f"{obstacle} is in the way" in cluster.run("recover", "--trust-seat", 0, check=False).stderr
+    assert list(obstacle.parent.iterdir()) == [obstacle]
     shutil.rmtree(obstacle)
+    kill_at_move(3, cluster, "--trust-seat", "0")
+    assert "cut short" in cluster.run("up", "--detach", check=False).stderr
     assert "NOT known" in "".join(cluster.json("recover", "--trust-seat", 0)["text"])
     cluster.up()
     cluster.verify()

@@ -143,7 +143,7 @@ HIDING_PLACES = {
     "a host that is named like a vault": "seat0-vault9/disks/0",
     "beside a host's disks": "seat0-replica1/rescued",
     "deep in a host's disks": "seat0-replica1/disks/a/b/c/d/e",
-    "behind a link": "../../elsewhere",
+    "behind a link": "../../elsewhere/0",
 }
 
 
@@ -164,6 +164,7 @@ def test_no_disk_is_passed_over_for_where_it_lies(new_cluster, scratch):
     shutil.copytree(old, hosts / "added/disks/0")
     (hosts / "seat0-vault9").mkdir()
     shutil.copy(hosts / "seat0-replica1/agent.toml", hosts / "seat0-vault9")
+    (cluster.home / "elsewhere").mkdir()
     (hosts / "seat0-replica0/disks/1").symlink_to(cluster.home / "elsewhere")
 
     examine = ["recover", "--examine", "--survivor", f"0={hosts}/added/disks/0", "--trust-seat", 0]

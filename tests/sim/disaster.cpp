@@ -187,6 +187,7 @@ DiskCopies copy_witnesses(const World& world) {
 std::vector<SurvivingDisk> Wreck::survivors() const {
   std::vector<SurvivingDisk> all;
   for (const DiskCopy& disk : disks) all.push_back({disk.lease.seat, disk.files.get(), disk.lease.role});
+  for (const DiskCopy& copy : witnesses) all.push_back({copy.lease.seat, copy.files.get()});
   return all;
 }
 

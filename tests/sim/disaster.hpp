@@ -26,6 +26,7 @@ DiskCopies copy_witnesses(const World& world);
 
 struct Wreck {
   DiskCopies disks;
+  DiskCopies witnesses;
   std::set<Seat> liars;    // at most f
   std::set<Seat> tainted;  // the liars, and seats with a forged old disk that `recover` promises to ignore
   std::set<Seat> rolled_back;  // may lack votes, without a trace

@@ -49,11 +49,14 @@ void RecoveryDrills::drill() {
   DiskCopies present = copy_disks(world_, random_);
   const DiskCopies witnesses = copy_witnesses(world_);
   for (u64 count = 0; count < wrecks_per_drill; ++count) {
-    const Wreck wreck =
+    Wreck wreck =
         draw_wreck(stage_, random_, present, copies_.empty() ? DiskCopies{} : random_.pick(copies_));
     Wreck witnessed = wreck;
-    witnessed.disks.insert(witnessed.disks.end(), witnesses.begin(), witnesses.end());
+    witnessed.witnesses = witnesses;
     recover(witnessed, {});
+    // The rest have only those witnesses that alone can show a log to be old.
+    std::ranges::copy_if(witnesses, std::back_inserter(wreck.witnesses),
+                         [&](const DiskCopy& copy) { return disks_.is_rolled_back(copy.lease.seat); });
     if (recover(wreck, {}) || wreck.disks.empty()) continue;
     // Neither choice may spoil what is proved or claimed, even if a liar's locks are accepted.
     LockChoices everybody;
@@ -114,7 +117,7 @@ bool RecoveryDrills::must_be_complete(const Wreck& wreck, const Descent& descent
   // It says Complete, so no rollback excuses it.
   if (witnessed_logs(descent.survivors, descent.flaws).size() >= stage_.cluster().quorum()) return true;
   const auto is_honest = [&](Seat seat) {
-    return !wreck.liars.contains(seat) && !wreck.rolled_back.contains(seat) && !disks_.is_rolled_back(seat);
+    return !wreck.liars.contains(seat) && !wreck.rolled_back.contains(seat);
   };
   return std::cmp_greater(std::ranges::count_if(intact_logs(descent.survivors, descent.flaws), is_honest),
                           stage_.cluster().f());
