@@ -111,19 +111,20 @@ def test_nothing_behind_a_link_or_in_a_stray_folder_goes_unread(new_cluster):
     load.finish()
     cluster.down()
     hosts, store, volume = cluster.dir / "hosts", cluster.dir / "stores/seat0", cluster.home / "volume"
+    witness = hosts / "seat0-replica1/witness"
     findings = cluster.json("recover", "--examine")
 
     for place in store / "segment/0/0/0", stores.copies_of(store, 0)[0], max(hosts.glob("seat1-*/disks/0/log-*")):
         with linked(place, volume):
             expect_refusal(cluster, f"{place} is a link", "--examine")
-    for place in store, store / "segment", hosts / "seat0-replica0", hosts / "seat0-replica0/disks", hosts / "seat0-replica1/witness":
+    for place in store, store / "segment", hosts / "seat0-replica0", hosts / "seat0-replica0/disks", witness:
         with linked(place, volume):
             assert cluster.json("recover", "--examine") == findings
             unmounted = volume.rename(cluster.home / "unmounted")
             expect_refusal(cluster, f"{place} is a link", "--examine")
             cluster.run("recover", "--examine", "--ignore-seat", 0)
             unmounted.rename(volume)
-    for original, stray in (store, store / "second-disk"), (store, store.with_name("spare")), (hosts / "seat0-replica1/witness", hosts / "added"):
+    for original, stray in (store, store / "second-disk"), (store, store.with_name("spare")), (witness, hosts / "added"):
         expect_refusal(cluster, f"{shutil.copytree(original, volume).rename(stray)} is a", "--examine")
         shutil.rmtree(stray)
     (config := hosts / "seat0-vault0/agent.toml").write_text("store = ")

@@ -63,6 +63,10 @@ def test_the_guide_restores_a_cluster_from_its_stores(new_cluster, segment_bits)
     take_checkpoints_often(cluster)
     assert "were read from" in follow(cluster, TEST_A_BACKUP)
     journal = lose_every_replica_under_load(cluster)
+    # The guide trusts seat 0, which `recover` rightly refuses if the kill has left two others a segment ahead.
+    for file in [*cluster.dir.glob("stores/seat[23]/segment/*/*/*/*")]:
+        if not stores.copies_of(store_of(cluster, 0), int(file.name.partition("-")[0])):
+            file.unlink()
     assert "--trust-seat" in cluster.run("recover", check=False).stderr
     end = cluster.json("recover", "--trust-seat", 0, "--examine")["stores_end"]
     assert end["checkpoint"] >= max(stored_heights(cluster, 0))
@@ -97,7 +101,9 @@ def test_kept_stores_are_not_read_from_the_start_and_give_the_same_ledger(servic
     bucket = move_to_buckets(cluster, service, [0])[0]
     journal = lose_every_replica_under_load(cluster)
     stores.lose_disks(cluster, 3)
-    whole = cluster.json("recover", "--trust-seat", 0, "--examine")
+    # Two directories may be a segment ahead of the bucket, and `recover` would rightly ask for one of them.
+    from_bucket = ["recover", "--trust-seat", 0, "--ignore-seat", 2]
+    whole = cluster.json(*from_bucket, "--examine")
 
     def recover_seat_1(*flags):
         return cluster.json("recover", "--examine", "--trust-seat", 1, "--ignore-seat", 0, "--ignore-seat", 2, *flags, check=False)
@@ -106,7 +112,7 @@ def test_kept_stores_are_not_read_from_the_start_and_give_the_same_ledger(servic
     assert "segment 1" in recover_seat_1()["error"] and "error" not in recover_seat_1("--keep-stores")
 
     before = bucket.versions(without=())
-    quick = cluster.json("recover", "--trust-seat", 0, "--keep-stores")
+    quick = cluster.json(*from_bucket, "--keep-stores")
     assert all(quick[name] == whole[name] for name in ("entries", "journal_root", "ledger", "stores_end"))
     assert not list(cluster.dir.glob("lost-*/stores"))
     cluster.up()
