@@ -80,6 +80,17 @@ Expected<Receipt> DoorSource::receipt(Position position) {
   return Receipt{cluster_.id(), std::move(*found), *attested};
 }
 
+Expected<bool> DoorSource::has_entry(Position position, ByteView entry) {
+  const auto header = newest_header();
+  KEELHOLD_TRY(header);
+  if (position >= header->journal_size) return false;
+  return receipt(position).map([&](const Receipt& true_one) {
+    const auto given =
+        sealed_entry(position, {.entries = Bytes(entry.begin(), entry.end()), .path = true_one.proven.path});
+    return given && is_included(*given, true_one.attested.header);
+  });
+}
+
 Expected<> DoorSource::read_journal(Position start, const BlockHeader& header, const TakeSlice& take) {
   const u64 width = slice_entries(cluster_);
   std::map<Position, HashedSlice> arrived;

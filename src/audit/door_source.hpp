@@ -20,6 +20,8 @@ class DoorSource final : public AuditSource {
   std::optional<PublicKey> key_of(GatewayId gateway) override;
 
   Expected<Receipt> receipt(Position position);
+  // Whether the journal has exactly this whole entry there.
+  Expected<bool> has_entry(Position position, ByteView entry);
 
  private:
   static constexpr u64 slices_ahead = 8;

@@ -270,7 +270,7 @@ Expected<> run_audit(const Options& options, Output& output) {
   if (!options.store.empty()) {
     const auto reader = open_existing_store(options.store);
     if (!reader) return in_context("--store", reader.error());
-    stored.emplace(TreeShape(*cluster), *reader);
+    stored.emplace(*cluster, *reader, source);
   }
   std::istream first_entries(copy ? copy.rdbuf() : nullptr);
   if (stored) first_entries.rdbuf(&*stored);

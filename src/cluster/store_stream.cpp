@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "audit/any_entry.hpp"
+
 namespace keelhold {
 
 StoreStream::int_type StoreStream::underflow() {
@@ -21,13 +23,28 @@ Expected<> StoreStream::read_next() {
   for (const ObjectId& id : folder_) {
     if (id.node.number == next_) roots.insert(id.root);
   }
-  if (roots.size() != 1) return {};
-  const StoredHistory::ChunkRun run =
-      history_.chunks({{0, next_}, *roots.begin()}, 0, history_.shape().chunks());
-  if (run.flaw) return failure("{}", run.flaw->cause);
-  for (const Bytes& chunk : run.chunks) buffer_.insert(buffer_.end(), chunk.begin(), chunk.end());
-  ++next_;
-  return {};
+  const u64 width = cluster_.segment_entries();
+  const bool is_first_of_cluster = cluster_.genesis().descent && next_ == cluster_.first_entries() / width;
+  const bool is_in_doubt = roots.size() > 1 || last_had_rivals_ || is_first_of_cluster;
+  Expected<> outcome;
+  for (const Digest& root : roots) {
+    const StoredHistory::ChunkRun run = history_.chunks({{0, next_}, root}, 0, history_.shape().chunks());
+    if (run.flaw) {
+      outcome = failure("{}", run.flaw->cause);
+      continue;
+    }
+    if (is_in_doubt) {
+      const auto is_ours =
+          source_.has_entry((next_ + 1) * width - 1, split_entries(run.chunks.back()).back());
+      KEELHOLD_TRY(is_ours);
+      if (!*is_ours) continue;
+    }
+    for (const Bytes& chunk : run.chunks) buffer_.insert(buffer_.end(), chunk.begin(), chunk.end());
+    ++next_;
+    last_had_rivals_ = roots.size() > 1;
+    return {};
+  }
+  return outcome;
 }
 
 }  // namespace keelhold

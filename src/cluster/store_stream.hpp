@@ -2,16 +2,18 @@
 
 #include <streambuf>
 
+#include "audit/door_source.hpp"
 #include "history/stored_history.hpp"
 
 namespace keelhold {
 
 // A store's entries from the first on, back to back. Each segment is checked against the root in its name,
-// and no further. It ends before the first number for which the store has no segment, or two.
+// and no further. It ends before the first number for which the store has no segment of this journal. Where
+// it may have one that a recovery gave up, the cluster is asked.
 class StoreStream final : public std::streambuf {
  public:
-  StoreStream(TreeShape shape, std::shared_ptr<StoreReader> store)
-      : store_(std::move(store)), history_(shape, *store_) {}
+  StoreStream(const Cluster& cluster, std::shared_ptr<StoreReader> store, DoorSource& source)
+      : cluster_(cluster), source_(source), store_(std::move(store)), history_(TreeShape(cluster), *store_) {}
 
   // It also ends at damage, or a failed read.
   const Expected<>& outcome() const { return outcome_; }
@@ -21,9 +23,12 @@ class StoreStream final : public std::streambuf {
   int_type underflow() override;
   Expected<> read_next();
 
+  const Cluster& cluster_;
+  DoorSource& source_;
   std::shared_ptr<StoreReader> store_;
   StoredHistory history_;
   SegmentNumber next_ = 0;
+  bool last_had_rivals_ = false;
   std::vector<ObjectId> folder_;
   std::vector<char> buffer_;
   Expected<> outcome_;

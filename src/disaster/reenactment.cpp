@@ -35,6 +35,7 @@ Expected<> Reenactment::add(ByteView entry) {
   const bool is_expiry = is_a(EntryType::expiry, *frame);
   if (is_a(EntryType::expiry, last_held_) && (!is_expiry || frame->seed != last_held_.seed))
     KEELHOLD_TRY(end_block());
+  if (held_count_ > 0 && frame->seed != last_held_.seed) return broken();  // all that is held is of one block
   held_.insert(held_.end(), entry.begin(), entry.end());
   ++held_count_;
   last_held_ = *frame;
@@ -56,6 +57,35 @@ Expected<> Reenactment::end_block() {
   held_.clear();
   held_count_ = 0;
   return {};
+}
+
+std::optional<ByteView> Reenactment::rest_of(ByteView segment) const {
+  const ByteView known = size() % cluster_.segment_entries() != 0 ? journal_.tail_entries() : ByteView{};
+  if (std::ranges::mismatch(known, segment).in1 != known.end()) return std::nullopt;
+  return segment.subspan(known.size());
+}
+
+Reenactment Reenactment::fork() {
+  if (const auto* old = std::get_if<Format1Reenactment>(&replay_)) return {*this, *old};
+  LedgerState state = std::get<LedgerReplay>(std::move(replay_)).finish();
+  Snapshot pages;
+  state.share_into(pages);
+  replay_.emplace<LedgerReplay>(std::move(state));
+  UnreadPages unread(pages);
+  return {*this, LedgerReplay(LedgerState::restore(unread, {}).value())};
+}
+
+Reenactment::Reenactment(const Reenactment& original, std::variant<Format1Reenactment, LedgerReplay> replay)
+    : cluster_(original.cluster_),
+      format1_ended_(original.format1_ended_),
+      replay_(std::move(replay)),
+      journal_(original.journal_.pages()),
+      time_(original.time_),
+      seed_(original.seed_),
+      held_(original.held_),
+      held_count_(original.held_count_),
+      last_held_(original.last_held_) {
+  journal_.append(original.journal_.tail_entries());
 }
 
 Expected<Ledger> Reenactment::finish() && {

@@ -28,10 +28,17 @@ class Reenactment {
   // With those that are.
   u64 size() const { return journal_.size() + held_count_; }
 
+  // What a version of the next segment to be sealed adds. Nothing unless it begins with the entries so far.
+  std::optional<ByteView> rest_of(ByteView segment) const;
+  // A copy to try entries on. It rebuilds the state's indexes.
+  Reenactment fork();
+
   // Gives up what is held back.
   Expected<Ledger> finish() &&;
 
  private:
+  Reenactment(const Reenactment& original, std::variant<Format1Reenactment, LedgerReplay> replay);
+
   Expected<> add_format1(ByteView entry);
   Expected<> begin_format3(Time time);
   tl::unexpected<Error> broken() const;

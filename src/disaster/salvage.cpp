@@ -7,6 +7,7 @@
 #include "audit/any_entry.hpp"
 #include "disaster/findings.hpp"
 #include "disaster/reenactment.hpp"
+#include "disaster/rival_segments.hpp"
 #include "disaster/stored_state.hpp"
 #include "disaster/surviving_history.hpp"
 
@@ -226,6 +227,10 @@ class Salvager {
     for (const auto& [range, disk] : remains_.segments) {
       if (range.end > sealed()) ahead.insert(disk.seat);
     }
+    const auto next_of = [&](Seat seat) { return next_segment(cluster_, history_, seat, reenactment_); };
+    const std::map<Digest, Bytes> versions = (orders_.trusted ? next_of(*orders_.trusted) : NextSegment{}).versions;
+    if (versions.empty()) std::erase_if(ahead, [&](Seat seat) { return next_of(seat).has_only_rivals; });
+    if (ahead.empty()) return false;
     if (!orders_.trusted) {
       // The operators have given up those seats' last blocks, and so the segments that those blocks sealed.
       const auto is_unfollowed = [&](Seat seat) { return trail_.unfollowed.contains(seat); };
@@ -244,13 +249,6 @@ class Salvager {
           "them out with --ignore-seat",
           ahead, segment_name(sealed()));
     }
-    std::map<Digest, Bytes> versions;
-    for (const SurvivingDisk& disk : history_.holders_of(sealed())) {
-      if (disk.seat != orders_.trusted) continue;
-      for (auto& [root, entries] : history_.versions_on(disk, sealed())) {
-        if (entries) versions[root] = std::move(*entries);
-      }
-    }
     if (versions.empty()) {
       return failure(
           "seat {} has no intact {}: copy its disks again, or add or trust another survivor. To give up the "
@@ -264,11 +262,10 @@ class Salvager {
 
   // The logs may have led into it.
   Expected<> take_segment(ByteView entries) {
-    const bool is_begun = reenactment_.size() % cluster_.segment_entries() != 0;
-    const ByteView known = is_begun ? journal().tail_entries() : ByteView{};
-    if (std::ranges::mismatch(known, entries).in1 != known.end())
+    const auto rest = reenactment_.rest_of(entries);
+    if (!rest)
       return contradiction(fmt::format("{} does not follow from what goes before", segment_name(sealed())));
-    return take_entries(entries.subspan(known.size()));
+    return take_entries(*rest);
   }
 
   // Whoever is trusted, the journal must begin with what f + 1 seats agree on.

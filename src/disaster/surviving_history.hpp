@@ -22,6 +22,7 @@ class SurvivingHistory {
   // For a segment that nothing confirms: the roots under which the disk has it, each with the entries if they
   // are intact.
   std::map<Digest, std::optional<Bytes>> versions_on(const SurvivingDisk& disk, SegmentNumber number);
+  std::vector<Digest> roots_named_on(const SurvivingDisk& disk, SegmentNumber number);
   std::vector<SurvivingDisk> holders_of(SegmentNumber number) const;
 
  private:
@@ -34,7 +35,6 @@ class SurvivingHistory {
   };
 
   Source& source_of(const SurvivingDisk& disk);
-  std::vector<Digest> roots_named_on(const SurvivingDisk& disk, SegmentNumber number);
   std::optional<std::vector<Digest>> children_of(const TreeNode& node, std::span<const SurvivingDisk> disks);
   // By the segments' names alone, as most seats have them.
   std::vector<Digest> guess_children(NodeId page);
