@@ -8,12 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Cluster, keelhold
+from harness.changeover import kill_at_move
 from harness.gateway import dated_key
 from harness.machines import Machines, People, admin, join, wait_until_whole
 from harness.stores import lose_disks
 from harness.trace import Row
 from harness.waiting import wait_until
-from test_recover_accounts_for_everything import kill_at_move
 
 
 def wait_for_history(cluster):
