@@ -7,7 +7,8 @@
 namespace keelhold {
 namespace {
 
-constexpr std::array<std::string_view, 5> kind_names{"segment", "page", "index", "checkpoint", "piece"};
+constexpr std::array<std::string_view, 6> kind_names{"segment",    "page",  "index",
+                                                     "checkpoint", "piece", "owner"};
 
 // What does not parse gives a name with another key.
 template <class Number>

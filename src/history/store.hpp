@@ -17,9 +17,10 @@ enum class ObjectKind : u8 {
   index,       // the same with rows, stored only once all its children are
   checkpoint,  // see stored_checkpoint.hpp
   piece,
+  owner,  // see store_marks.hpp
 };
 constexpr ObjectKind highest(ObjectKind /*kind*/) {
-  return ObjectKind::piece;
+  return ObjectKind::owner;
 }
 
 std::string_view name_of(ObjectKind kind);

@@ -146,6 +146,7 @@ void Agent::on_process_message(Bay bay, FromProcess message) {
                         },
                         [&](VaultReport& report) {
                           cut_lists(report);
+                          if (report.census == Census::complete) machine_.mark_store_filled(bay);
                           if (!known.vault || known.vault->serving != report.serving) note_change();
                           known.vault = std::move(report);
                         },
@@ -169,6 +170,10 @@ void Agent::on_exit(Bay bay, std::string reason) {
   state.process.reset();
   std::ignore = look_for_fork(bay);
   news_ = true;
+}
+
+void Agent::on_unfit(Bay bay, std::string_view why) {
+  if (process_in(bay) != nullptr) kill(bay, bays_[bay], why);
 }
 
 void Agent::on_wiped(Bay bay, const Expected<>& outcome) {
@@ -259,6 +264,12 @@ void Agent::carry_out(Bay bay, BayState& state) {
     state.empty = false;
     state.process = Process{order.serial, {.image = *image}, now, deadline, now};
   } else if (const auto* wipe = std::get_if<Wipe>(&order.action)) {
+    // A vault has no disk, so files in its bay are somebody else's, and do not keep the next vault from it.
+    if (is_vault_host_ && !machine_.is_empty(bay)) {
+      bays_with_files_.insert(bay);
+      state.empty = true;
+      return;
+    }
     if (wipe->is_disputed && !machine_.is_empty(bay)) state.forked = true;
     wipe_or_set_aside(bay, state);
   } else if (order.serial == 0) {
@@ -283,6 +294,9 @@ AgentReport Agent::report(Time now) {
   report.witness = machine_.witness_report();
   report.record = machine_.saved_record();
   report.has_set_aside = has_set_aside_;
+  report.store = machine_.store_report().value_or(StoreReport{});
+  std::erase_if(bays_with_files_, [&](Bay bay) { return machine_.is_empty(bay); });
+  report.store.has_files_in_bays = !bays_with_files_.empty();
   if (!std::exchange(is_asked_for_state_, false)) report.record.contents = {};
   for (const auto& [bay, state] : bays_) {
     BayReport& entry = report.bays.emplace_back(

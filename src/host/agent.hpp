@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/runtime.hpp"
 #include "protocol/agent_messages.hpp"
@@ -43,6 +44,11 @@ class Machine {
 
   virtual WitnessReport witness_report() = 0;
 
+  // Nothing unless it is a vault host.
+  virtual std::optional<StoreReport> store_report() { return std::nullopt; }
+  // The vault in that bay has found the whole journal in its store. It is called at each such report.
+  virtual void mark_store_filled(Bay /*bay*/) {}
+
   // Lost if the warden is not connected.
   virtual void report_to_warden(const AgentReport& report) = 0;
 };
@@ -64,6 +70,8 @@ class Agent {
 
   void on_process_message(Bay bay, FromProcess message);
   void on_exit(Bay bay, std::string reason);
+  // What the process needs is gone, so it is killed. That is no crash.
+  void on_unfit(Bay bay, std::string_view why);
   void on_wiped(Bay bay, const Expected<>& outcome);
   void on_record_saved(const Expected<>& outcome);
 
@@ -108,6 +116,8 @@ class Agent {
   Runtime& runtime_;
   Machine& machine_;
   std::map<Bay, BayState> bays_;
+  const bool is_vault_host_ = machine_.store_report().has_value();
+  std::set<Bay> bays_with_files_;  // of a vault host
   std::deque<WardenRecord> unsaved_records_;  // the first is being saved
   bool is_asked_for_state_ = false;
   bool news_ = true;

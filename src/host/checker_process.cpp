@@ -9,6 +9,9 @@ namespace {
 
 // As on a store that hangs.
 constexpr Duration dying_time = 24h;
+// As long as a warden gives any other process, to report and to start.
+constexpr u32 max_missed_heartbeats = 5;
+constexpr u32 max_missed_at_start = 30;
 
 }  // namespace
 
@@ -26,7 +29,8 @@ Expected<std::unique_ptr<CheckerProcess>> CheckerProcess::start(LogicLoop& loop,
   KEELHOLD_TRY(control);
   auto store = open_store(setting.store, 2);
   KEELHOLD_TRY(store);
-  std::unique_ptr<CheckerProcess> made(new CheckerProcess(setting, store->writer, std::move(*network)));
+  std::unique_ptr<CheckerProcess> made(new CheckerProcess(
+      setting, pinned_writer(store->writer, setting.store, setting.place), std::move(*network)));
   // In the order of first_lane_descriptor.
   std::vector<Descriptor> own_lanes;
   for (int lane = 0; lane <= 2 * offer_lanes; ++lane) {
@@ -66,13 +70,22 @@ Expected<std::unique_ptr<CheckerProcess>> CheckerProcess::start(LogicLoop& loop,
 
 // No sooner, since the limit on memory counts from what the process has mapped.
 void CheckerProcess::on_started(LogicLoop& loop, const ResourceLimits& limits) {
+  missed_heartbeats_ = 0;
   Bytes byte(1);
   if (::recv(control_.get(), byte.data(), byte.size(), MSG_DONTWAIT) == 1) {
     const Expected<> limited = inmate_->limit(limits).and_then([&] { return send_all(control_, byte); });
-    if (!limited) loop.warn("cannot start the checker: {}", limited.error().message);
+    if (limited) return starting_.reset();
+    loop.warn("cannot start the checker: {}", limited.error().message);
   }
   starting_.reset();
   control_ = {};
+}
+
+bool CheckerProcess::check_heartbeat() {
+  std::array<u8, 64> beats{};
+  if (!starting_ && ::recv(control_.get(), beats.data(), beats.size(), MSG_DONTWAIT) > 0)
+    missed_heartbeats_ = 0;
+  return missed_heartbeats_++ < (starting_ ? max_missed_at_start : max_missed_heartbeats);
 }
 
 // Its lanes to the writer are shut at once, so nobody need wait for it to die.

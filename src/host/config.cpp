@@ -7,7 +7,14 @@
 namespace keelhold {
 
 Expected<AgentConfig> load_agent_config(const std::filesystem::path& file) {
-  return ConfigTable::load_current(file).and_then(read_agent_config);
+  auto table = ConfigTable::load_current(file);
+  auto config = table.and_then(read_agent_config);
+  // With its links unresolved, so that the agent notices when one is pointed elsewhere.
+  if (config && table->has("store")) {
+    const auto home = std::filesystem::weakly_canonical(std::filesystem::absolute(file).parent_path());
+    config->store = (home / table->text("store")).lexically_normal();
+  }
+  return config;
 }
 
 Expected<AgentConfig> read_agent_config(ConfigTable table) {

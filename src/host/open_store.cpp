@@ -78,6 +78,7 @@ Expected<std::shared_ptr<StoreReader>> open_existing_store(const std::filesystem
     };
     const auto has = [&](ObjectKind kind) { return exists(store / name_of(kind)); };
     if (!has(ObjectKind::segment) && !has(ObjectKind::page) && !has(ObjectKind::checkpoint) &&
+        !has(ObjectKind::owner) &&
         std::ranges::any_of(std::filesystem::directory_iterator(store), is_foreign))
       return failure("{} is not a store: name the directory that has `segment` in it", store.string());
   }

@@ -12,6 +12,7 @@
 #include "host/network_rules.hpp"
 #include "host/open_store.hpp"
 #include "host/sandbox.hpp"
+#include "host/store_watch.hpp"
 #include "host/warden_record.hpp"
 #include "host/watchdog.hpp"
 #include "host/witness_process.hpp"
@@ -26,7 +27,9 @@
 #include "os/logic_loop.hpp"
 #include "os/process_lock.hpp"
 #include "os/random.hpp"
+#include "os/storage_identity.hpp"
 #include "os/usage.hpp"
+#include "vault/shell/bucket_config.hpp"
 #include "witness/shell/run.hpp"
 #include "witness/witness.hpp"
 
@@ -47,7 +50,7 @@ struct Programs {
   std::optional<Image> checker;  // of a vault
 };
 
-// It blocks, as a store may.
+// It blocks.
 Expected<Programs> link_programs(const AgentConfig& config, const std::filesystem::path& home,
                                  const ImageList& list, const std::string& variant) {
   const auto link = [&] {
@@ -56,8 +59,7 @@ Expected<Programs> link_programs(const AgentConfig& config, const std::filesyste
   auto image = link();
   KEELHOLD_TRY(image);
   if (config.role != Role::vault) return Programs{std::move(*image), {}};
-  KEELHOLD_TRY(prepare_store(config.store));
-  KEELHOLD_TRY(prepare_store(store_shown(config.store, home)));
+  if (is_bucket_file(config.store)) KEELHOLD_TRY(prepare_store(store_shown(config.store, home)));
   auto checker = link();
   KEELHOLD_TRY(checker);
   return Programs{std::move(*image), std::move(*checker)};
@@ -82,6 +84,7 @@ class Host final : public Machine {
         sandbox_(sandbox),
         watchdog_(watchdog),
         images_(cluster, config.images, home / approval_memory),
+        store_(config.role == Role::vault ? std::make_unique<StoreWatch>(cluster, config, home) : nullptr),
         agent_(config.bays, loop, *this) {
     if (const auto& missing = sandbox_.missing()) {
       loop_.warn("NO SANDBOX: a replica that is broken into can read and change all that this agent can. {}",
@@ -116,6 +119,7 @@ class Host final : public Machine {
     if (loop_.now() >= next_refresh_) refresh_approval();
     if (loop_.now() >= next_master_save_) save_master();
     if (loop_.now() >= next_measuring_) measure();
+    if (store_) follow_store();
     return std::min(witness_ != nullptr ? witness_->poll() : never, agent_.poll());
   }
 
@@ -131,6 +135,7 @@ class Host final : public Machine {
   bool prepare(Bay bay, const Start& order) override {
     const auto known = linking_.find(bay);
     if (known != linking_.end() && !known->second.programs) return false;
+    if (known != linking_.end() && store_ && !store_seen_.store && store_seen_.trouble.empty()) return false;
     refresh_approval();
     const ImageList& list = images_.list();
     if (known != linking_.end() && known->second.variant == order.variant &&
@@ -150,6 +155,7 @@ class Host final : public Machine {
     // Each program runs once, so that what one crash has shown of its layout is worth nothing in the next.
     const Expected<Programs> programs = std::move(*linking_.extract(bay).mapped().programs);
     KEELHOLD_TRY(programs);
+    if (store_ && !store_seen_.store) return failure("its store: {}", store_seen_.trouble);
     const Image& image = programs->image;
     const auto lock = disks_.claim(bay);
     KEELHOLD_TRY(lock);
@@ -175,7 +181,7 @@ class Host final : public Machine {
     if (programs->checker) {
       auto started = CheckerProcess::start(
           loop_, sandbox_, *programs->checker,
-          {config_.genesis, config_.store, store_shown(config_.store, home_), config_.max_store_rate,
+          {config_.genesis, config_.store, store_seen_.store->place, store_shown(config_.store, home_), config_.max_store_rate,
            guards_network_, config_.checkpoint_period.value_or(default_checkpoint_period), config_.limits});
       KEELHOLD_TRY(started);
       checker = std::move(*started);
@@ -193,6 +199,7 @@ class Host final : public Machine {
     Process& process = processes_.try_emplace(bay, std::move(*inmate), std::move(*network)).first->second;
     process.layout = image.layout;
     process.checker = std::move(checker);
+    process.store_generation = store_seen_.generation;
     process.ending.emplace(loop_, process.inmate.child.descriptor(), [this, bay] { on_child_ended(bay); });
     // A process that closes its end says nothing more, so the warden takes it for hung.
     process.channel.emplace(
@@ -269,6 +276,15 @@ class Host final : public Machine {
     return witness_ != nullptr ? witness_->report() : WitnessReport{};
   }
 
+  std::optional<StoreReport> store_report() override {
+    if (!store_) return std::nullopt;
+    return StoreReport{store_seen_.store ? store_seen_.store->contents : StoreContents::none, store_seen_.trouble};
+  }
+
+  void mark_store_filled(Bay bay) override {
+    if (store_) store_->note_filled(processes_.at(bay).store_generation);
+  }
+
   void report_to_warden(const AgentReport& report) override {
     // Such a host is of no more use than one that is down, and the warden knows how to do without those.
     const bool disk_hangs = DiskCall::hangs();
@@ -294,6 +310,7 @@ class Host final : public Machine {
     Inmate inmate;
     NetworkGuard network;
     std::unique_ptr<CheckerProcess> checker;  // of a vault
+    u64 store_generation = 0;                 // likewise
     std::optional<Meter> meter;
     std::optional<ChannelToProcess> channel;
     std::optional<Watch> ending;
@@ -311,6 +328,11 @@ class Host final : public Machine {
   };
 
   void on_process_message(Bay bay, FromProcess message) {
+    // It would find out only at its next offer, and might replace a sound vault meanwhile.
+    if (const auto& checker = processes_.at(bay).checker; checker && checker->inmate().child.wait(0s)) {
+      loop_.warn("killing the process in bay {}: its checker has ended", bay);
+      return kill(bay);
+    }
     if (const auto* born = std::get_if<Born>(&message)) {
       const auto version = common_version(this_release().versions, born->release.versions);
       if (!version) {
@@ -350,6 +372,18 @@ class Host final : public Machine {
     return watchdog_.watch(process, deadline, deadline - loop_.now());
   }
 
+  // A vault and its checker would go on reading the directory that was bound into their sandboxes.
+  void follow_store() {
+    const StoreWatch::Sight before = std::exchange(store_seen_, store_->sight());
+    const auto& [generation, store, trouble] = store_seen_;
+    if (!trouble.empty() && trouble != before.trouble) loop_.warn("the store: {}", trouble);
+    if (store && store->is_replacement && (!before.store || before.generation != generation))
+      loop_.warn("{} is a NEW STORE: it counts once it has the whole journal", config_.store.string());
+    for (const auto& [bay, process] : processes_) {
+      if (process.store_generation != generation) agent_.on_unfit(bay, "its store is gone, or was replaced");
+    }
+  }
+
   void measure() {
     next_measuring_ = loop_.now() + measuring_beat;
     std::error_code error;
@@ -367,6 +401,7 @@ class Host final : public Machine {
     for (auto& [bay, process] : processes_) {
       process.usage = usage_of(process.pid);
       log_refusal(bay);
+      if (process.checker && !process.checker->check_heartbeat()) agent_.on_unfit(bay, "its checker hangs");
     }
     host_report_.refused_address = loop_.now() < refusal_forgotten_;
   }
@@ -432,6 +467,8 @@ class Host final : public Machine {
   std::map<Bay, Linking> linking_;
   std::map<Bay, Process> processes_;
   std::optional<WardenLink> warden_;
+  std::unique_ptr<StoreWatch> store_;  // of a vault host
+  StoreWatch::Sight store_seen_;
   Agent agent_;
 };
 
@@ -445,6 +482,9 @@ Expected<> run_agent(const std::filesystem::path& config_file, const std::filesy
   const std::filesystem::path home = std::filesystem::canonical(config_file).parent_path();
   const auto lock = take_process_lock(home / "lock");
   KEELHOLD_TRY(lock);
+  const std::filesystem::path named_home = std::filesystem::absolute(config_file).parent_path();
+  const auto home_storage = storage_at(named_home);
+  KEELHOLD_TRY(home_storage);
   const auto cluster = load_cluster(config->genesis);
   KEELHOLD_TRY(cluster);
   if (config->seat >= cluster->seats())
@@ -494,7 +534,16 @@ Expected<> run_agent(const std::filesystem::path& config_file, const std::filesy
     return failure("{}: set `listen` in {} to a free port of this machine", listener.error().message,
                    config_file.string());
   (*listener)->log_failures_to(loop);
-  loop.run([&] { return host.poll(); });
+  Time next_home_check;
+  loop.run([&] {
+    // Its processes would go on syncing to disks that no restart finds. They end with it.
+    if (loop.now() >= next_home_check) {
+      next_home_check = loop.now() + measuring_beat;
+      const Expected<> same = check_leads_to(named_home, *home_storage);
+      if (!same && !is_unreadable(same)) loop.halt(same.error());
+    }
+    return host.poll();
+  });
   return {};
 }
 

@@ -35,9 +35,9 @@ constexpr const char* allowed[] = {
     "clock_gettime", "clock_getres", "gettimeofday", "time", "nanosleep", "clock_nanosleep", "getrandom",
     "uname", "sysinfo", "getrlimit", "getuid", "geteuid", "getgid", "getegid",
     // Files. The sanitizers and allocators use the older calls.
-    "open", "openat", "close", "read", "write", "writev", "pread64", "pwrite64", "lseek", "stat", "fstat",
-    "newfstatat", "access", "faccessat", "faccessat2", "readlink", "readlinkat", "getdents64", "ftruncate",
-    "fsync", "fdatasync", "sync_file_range", "renameat", "unlinkat",
+    "close", "read", "write", "writev", "pread64", "pwrite64", "lseek", "stat", "fstat",
+    "newfstatat", "access", "faccessat", "faccessat2", "readlink", "readlinkat", "getdents64",
+    "fsync", "fdatasync", "sync_file_range",
     // Waiting for events.
     "epoll_create1", "epoll_ctl", "epoll_wait", "epoll_pwait", "eventfd2", "timerfd_create",
     "timerfd_settime",
@@ -66,6 +66,14 @@ Expected<> write_system_call_filter(const Descriptor& out, bool reads_store) {
                                           when.size(), when.begin()) == 0;
   };
   for (const char* name : allowed) allow(name);
+  if (reads_store) {
+    // A read-only bind is not enough: a volume that is mounted there later arrives with the host's flags.
+    constexpr u32 changing = O_ACCMODE | O_CREAT | O_TRUNC;
+    allow("open", {is(1, O_RDONLY, changing)});
+    allow("openat", {is(2, O_RDONLY, changing)});
+  } else {
+    for (const char* name : {"open", "openat", "ftruncate", "renameat", "unlinkat"}) allow(name);
+  }
 
   // A thread with descriptors of its own could hold deleted files that a Meter does not see.
   allow("clone", {is(0, CLONE_THREAD | CLONE_FILES, CLONE_THREAD | CLONE_FILES)});

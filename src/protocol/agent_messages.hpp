@@ -124,6 +124,23 @@ struct BayReport {
   bool forked = false;   // the disk has a fork notice, so nothing is started on it
 };
 
+enum class StoreContents : u8 {
+  none,  // the host has no store that a vault could use
+  empty,
+  partial,
+  filled,  // it has once held the whole journal, which may have grown since
+};
+constexpr StoreContents highest(StoreContents /*contents*/) {
+  return StoreContents::filled;
+}
+
+// A vault host's own word on its store, whether or not a vault runs there.
+struct StoreReport {
+  StoreContents contents = StoreContents::none;
+  std::string trouble;             // why it is refused, or cannot be read or written
+  bool has_files_in_bays = false;  // which no vault wrote, so they are never wiped
+};
+
 // Sent on a beat, and at once when anything but a process's routine report changes.
 struct AgentReport {
   std::vector<std::string> variants;  // those that the operators approve, and this seat may run
@@ -134,6 +151,7 @@ struct AgentReport {
   WitnessReport witness;  // a door host has no witness
   // The host keeps a disk that had a fork notice, until an operator takes it away.
   bool has_set_aside = false;
+  StoreReport store;
 };
 
 }  // namespace keelhold

@@ -11,6 +11,7 @@ struct VaultDuties {
   Duration period{};                // the scrub makes at most one pass in this time
   std::vector<NodeId> recheck;      // what the seat's last vault had found damaged or lost
   SegmentNumber counted_below = 0;  // where its census had got to, if that was unfinished
+  bool must_fill_first = false;     // it claims nothing until its store has the whole journal
 };
 
 // What last went wrong with a store, unless the same has worked since.

@@ -9,6 +9,13 @@ namespace {
 constexpr Duration folder_gap = 50ms;
 constexpr Duration burst = 256 * folder_gap;
 constexpr Duration retry_gap = 1s;
+// 180 GB of journal are listed again in about a minute. A bucket may bill each listing.
+constexpr Duration recounted_folder_gap = 500ms;
+constexpr Duration recount_gap = 3s;
+
+SegmentNumber end_of_folder(SegmentNumber segment) {
+  return segment - segment % numbers_per_folder + numbers_per_folder;
+}
 
 tl::unexpected<Flaw> cannot_list(NodeId node, const Error& error) {
   return tl::unexpected(Flaw{Flaw::Kind::unreadable, node, error.message});
@@ -33,6 +40,8 @@ class StoreCensus::Walk {
       found = count({shape.child(node.id, index), (*roots)[index]}, range);
     return found;
   }
+
+  void forget_listings() { latest_.clear(); }
 
  private:
   struct Folder {
@@ -92,14 +101,50 @@ StoreCensus::StoreCensus(const StoreFiller::Parts& parts, StoreReader& store, St
 
 Time StoreCensus::poll() {
   if (!end_) end_ = parts_.tree.sealed();
-  if (next_ >= *end_) state_ = Census::complete;
-  if (state_ == Census::complete) return never;
   const Time now = parts_.runtime.now();
+  if (next_ >= *end_ && std::exchange(state_, Census::complete) != Census::complete)
+    resumes_ = now + recount_gap;
   if (now < resumes_) return resumes_;
+  if (state_ == Census::complete) return recount(now);
   if (!pace_.allows(now)) return pace_.free_at();
 
-  const SegmentNumber folder_end = std::min(*end_, next_ - next_ % numbers_per_folder + numbers_per_folder);
-  SegmentRange range{next_, next_};
+  const auto done = [this, end = *end_](const Stored<>& found, SegmentNumber reached) {
+    resumes_ = found ? Time{} : parts_.runtime.now() + retry_gap;
+    state_ = found && parts_.cover.totals(end).segments == end ? Census::under_way : Census::stalled;
+    if (!found) return prover_.on_flaw(found.error());
+    next_ = reached;
+  };
+  if (count_from(next_, *end_, done)) {
+    pace_.spend(now, folder_gap);
+  } else {
+    state_ = Census::stalled;
+  }
+  return never;
+}
+
+Time StoreCensus::recount(Time now) {
+  const SegmentNumber end = parts_.cover.end();
+  if (next_recounted_ >= end) {
+    next_recounted_ = 0;
+    return resumes_ = now + recount_gap;
+  }
+  if (next_recounted_ == 0) walk_->forget_listings();
+  // The filler knows what is not covered.
+  const SegmentNumber folder_end = std::min(end, end_of_folder(next_recounted_));
+  while (next_recounted_ < folder_end && !parts_.cover.over({0, next_recounted_})) ++next_recounted_;
+  const auto done = [this](const Stored<>& found, SegmentNumber reached) {
+    resumes_ = parts_.runtime.now() + recounted_folder_gap;
+    next_recounted_ = reached;
+    if (!found && found.error().kind != Flaw::Kind::unreadable) prover_.on_flaw(found.error());
+  };
+  if (!count_from(next_recounted_, end, done)) resumes_ = now + recounted_folder_gap;
+  return resumes_;
+}
+
+bool StoreCensus::count_from(SegmentNumber first, SegmentNumber end,
+                             std::function<void(const Stored<>&, SegmentNumber)> done) {
+  const SegmentNumber folder_end = std::min(end, end_of_folder(first));
+  SegmentRange range{first, first};
   std::vector<TreeNode> tops;
   while (range.end < folder_end) {
     const auto top = parts_.cover.over({0, range.end});
@@ -107,11 +152,7 @@ Time StoreCensus::poll() {
     tops.push_back(*top);
     range.end = std::min(folder_end, parts_.tree.shape().end_segment(top->id));
   }
-  if (tops.empty()) {
-    state_ = Census::stalled;
-    return never;
-  }
-  pace_.spend(now, folder_gap);
+  if (tops.empty()) return false;
   resumes_ = never;
   parts_.runtime.run(
       Queue::store,
@@ -120,13 +161,8 @@ Time StoreCensus::poll() {
         for (auto top = tops.begin(); found && top != tops.end(); ++top) found = walk->count(*top, range);
         return found;
       },
-      [this, range, end = *end_](const Stored<>& found) {
-        resumes_ = found ? Time{} : parts_.runtime.now() + retry_gap;
-        state_ = found && parts_.cover.totals(end).segments == end ? Census::under_way : Census::stalled;
-        if (!found) return prover_.on_flaw(found.error());
-        next_ = range.end;
-      });
-  return never;
+      [range, done = std::move(done)](const Stored<>& found) { done(found, range.end); });
+  return true;
 }
 
 }  // namespace keelhold

@@ -22,6 +22,7 @@ constexpr u8 denials_for_a_loss = 2;
 
 Time StoreFiller::poll(SegmentNumber unsafe_from) {
   if (!parts_.top.top()) return never;
+  parts_.health.poll();
   const Time now = parts_.runtime.now();
   const SegmentNumber sealed = parts_.tree.sealed();
   has_news_ = has_news_ || sealed != walked_sealed_;
@@ -250,6 +251,7 @@ void StoreFiller::on_not_fetched(NodeId node, const SegmentFetcher::Outcome& out
 void StoreFiller::store(const TreeNode& node, Offer offer) {
   tasks_[node.id].is_busy = true;
   ++transfers_;
+  parts_.health.on_offer_begun();
   const bool is_page = offer.kind == ObjectKind::page;
   parts_.runtime.run(
       Queue::store,
@@ -263,6 +265,7 @@ void StoreFiller::store(const TreeNode& node, Offer offer) {
         --transfers_;
         has_news_ = true;
         tasks_[node.id].is_busy = false;
+        parts_.health.on_offer_ended();
         if (outcome.first.status != OfferResult::Status::stored) return on_refused(node.id, outcome.first);
         parts_.health.on_written();
         if (!is_page) return on_stored(node, std::move(outcome.second));

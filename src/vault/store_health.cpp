@@ -4,6 +4,8 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t max_failures_kept = 1024;
+constexpr Duration offer_timeout = 10s;
+constexpr Duration own_pause = 1s;
 
 }  // namespace
 
@@ -22,6 +24,22 @@ bool StoreHealth::on_unreadable(const Flaw& flaw) {
   if (!std::exchange(is_unreadable_, true) && is_first)
     runtime_.warn("the store cannot be read: {}", flaw.cause);
   return false;
+}
+
+void StoreHealth::on_offer_begun() {
+  ++open_offers_;
+}
+
+void StoreHealth::on_offer_ended() {
+  --open_offers_;
+  offers_waited_ = {};
+}
+
+void StoreHealth::poll() {
+  const Time now = runtime_.now();
+  const Duration passed = std::min(now - std::exchange(last_poll_, now), own_pause);
+  if (open_offers_ > 0) offers_waited_ += passed;
+  if (offers_waited_ > offer_timeout) on_write_failed(StoreTrouble::unwritable, "its writes hang");
 }
 
 void StoreHealth::on_written() {

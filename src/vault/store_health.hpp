@@ -20,12 +20,20 @@ class StoreHealth {
   bool on_unreadable(const Flaw& flaw);
   void on_intact(NodeId node) { failed_after_.erase(node); }
 
+  // Offers that hang would never say that they have failed, so poll() does.
+  void on_offer_begun();
+  void on_offer_ended();
+  void poll();
+
   void on_written();
   void on_write_failed(StoreTrouble trouble, std::string_view cause);
 
  private:
   Runtime& runtime_;
   u64 reads_ = 0;
+  std::size_t open_offers_ = 0;
+  Duration offers_waited_{};  // since one last ended, without the vault's own pauses
+  Time last_poll_;
   bool is_unreadable_ = false;
   StoreTrouble write_trouble_ = StoreTrouble::none;
   std::map<NodeId, u64> failed_after_;  // so many reads that worked

@@ -37,6 +37,12 @@ void StoreProver::suspect(NodeId node) {
   if (shape_.is_valid(node) && suspects_.size() < max_suspects) suspects_.try_emplace(node);
 }
 
+bool StoreProver::has_suspects() const {
+  return next_suspect_ == never || std::ranges::any_of(suspects_, [&](const auto& one) {
+           return parts_.cover.over(one.first).has_value();
+         });
+}
+
 Time StoreProver::poll(const std::optional<SafeMarks>& marks) {
   const Time now = parts_.runtime.now();
   if (marks && now >= confirming_resumes_) {

@@ -28,6 +28,8 @@ class StoreProver {
 
   // The run of confirmed segments that begins there.
   SegmentRange confirmed_from(SegmentNumber first) const { return {first, confirmed_.next_absent(first)}; }
+  // One that the store seems to have is still to be read.
+  bool has_suspects() const;
   u64 scrubbed() const { return scrubbed_; }
 
  private:

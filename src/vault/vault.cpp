@@ -26,6 +26,7 @@ Vault::Vault(const Cluster& cluster, Seat seat, const VaultDuties& duties, Runti
              StoreReader& store, Intake& intake, PeerLinks& peers)
     : cluster_(cluster),
       runtime_(runtime),
+      must_fill_first_(duties.must_fill_first),
       neighbours_(cluster, runtime),
       tree_(TreeShape(cluster)),
       top_(cluster, runtime, peers, neighbours_, tree_),
@@ -90,11 +91,13 @@ void Vault::note_sealed(Time now) {
 Time Vault::poll() {
   const Time now = runtime_.now();
   const auto marks = safe_marks();
+  const bool may_claim = !must_fill_first_ || census_.state() == Census::complete;
   const Time wake =
       std::min({now + tick, top_.poll(), fetcher_.poll(), filler_.poll(marks ? marks->by_weak_quorum : 0),
-                prover_.poll(marks), server_.poll(), checkpoints_.poll(),
+                prover_.poll(may_claim ? marks : std::nullopt), server_.poll(), checkpoints_.poll(),
                 filler_.has_surveyed() ? census_.poll() : never});
   note_sealed(now);
+  if (census_.state() == Census::complete && !prover_.has_suspects()) has_rechecked_ = true;
   VaultHoldings holdings{.offered = {0, cover_.end()}};
   if (marks) {
     holdings.confirmed = prover_.confirmed_from(marks->by_quorum);
@@ -117,7 +120,7 @@ VaultReport Vault::report() const {
           .damaged = first_few(filler_.damaged()),
           .lost = first_few(filler_.lost()),
           .trouble = health_.trouble(),
-          .census = census_.state(),
+          .census = census_.state() == Census::complete && !has_rechecked_ ? Census::under_way : census_.state(),
           .counted_below = census_.counted_below(),
           .has_checkpoint = checkpoints_.has_checkpoint()};
 }

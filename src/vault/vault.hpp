@@ -29,6 +29,7 @@ class Vault final : public PeerLogic {
 
   const Cluster& cluster_;
   Runtime& runtime_;
+  const bool must_fill_first_;
   Neighbours neighbours_;
   JournalTree tree_;
   TopWatch top_;
@@ -48,6 +49,8 @@ class Vault final : public PeerLogic {
   // How many segments were sealed at two recent moments, the earlier first.
   std::array<SegmentNumber, 2> lately_sealed_{};
   Time next_note_;
+  // A census reads no object, so it is not reported complete until the earlier vaults' finds have been read.
+  bool has_rechecked_ = false;
 };
 
 }  // namespace keelhold

@@ -66,6 +66,8 @@ struct VaultState {
   SegmentNumber owed_below = 0;
   // The vault has once moved to a host with another store.
   bool has_left_a_store = false;
+  // What vaults have found damaged or lost, and no later one has found intact.
+  std::vector<NodeId> suspects;
 };
 
 // One process of one of the seat's doors. A door stores nothing, so `disk` stands only for its bay, which is

@@ -8,7 +8,9 @@ namespace {
 // Longer than it takes to replace a vault that has crashed, or to try a write again.
 constexpr Duration time_to_recover = 5s;
 // A vault that leaves a store behind must copy all of history, so it waits out a reboot.
-constexpr Duration silence_before_moving = 5min;
+constexpr Duration time_before_moving = 5min;
+// Of a vault that is replaced before its turn, although it serves.
+constexpr Duration min_life = 15s;
 // For a successor's census to finish, or to get under way in a large store.
 constexpr Duration time_to_count = 3s;
 // Enough for each attempt that the checker allows.
@@ -27,38 +29,134 @@ std::string list_of(const std::vector<NodeId>& nodes) {
 
 void VaultKeeper::decide() {
   std::erase_if(state_.vault.bays, [&](const Disk& bay) { return pool_.condition(bay) == Condition::wiped; });
-  // A vault writes nothing in its bay, so whatever is there is junk.
+  // That ends whatever runs there. An agent deletes no file in a vault's bay.
   for (const Place place : leftovers(Role::vault))
     pool_.wipe(state_.vault.bays.emplace_back(Disk{.place = place}));
-  drop_failed("the vault", processes(), !processes().empty() && serves(*processes().back()), health_);
-  const std::vector<Disk*> running = processes();
-  if (running.size() > 1 && may_take_over(*running.back())) {
-    runtime_.info("incarnation {} of the vault has replaced {}", running.back()->incarnation,
+  if (!has_hosts()) return;
+  if (!settings_.shared_store) choose_main_store();
+  keep_running(Store::main, health_);
+  if (needs_spares()) {
+    keep_running(Store::spare, spare_health_);
+  } else {
+    for (Disk* bay : processes(Store::spare)) pool_.wipe(*bay);
+  }
+  note_suspects();
+  grant_leases();
+}
+
+// No failure of a vault counts against its host, since a hostile one could so make the seat refill a store.
+void VaultKeeper::choose_main_store() {
+  const Time now = runtime_.now();
+  const HostId main = state_.vault.last_host.emplace(state_.vault.last_host.value_or(settings_.first_vault_host()));
+  const bool has_stood_still = now - std::exchange(last_decided_, now) > time_to_recover;
+  const bool is_able = pool_.report(main) != nullptr && store_on(main).trouble.empty() &&
+                       std::ranges::any_of(processes(), [](const Disk* bay) { return bay->grant.has_value(); });
+  last_able_ = is_able || has_stood_still ? now : std::min(last_able_, now);
+
+  const auto is_sound = [&](HostId host, StoreContents least) {
+    const StoreReport store = store_on(host);
+    return host != main && store.contents >= least && store.trouble.empty();
+  };
+  if (const std::vector<Disk*> spares = processes(Store::spare); !spares.empty() && serves(*spares.front())) {
+    const HostId spare = spares.front()->place.host;
+    const bool is_better =
+        store_on(main).contents != StoreContents::filled || now > spare_last_not_whole_ + time_to_recover;
+    if (is_better && is_sound(spare, StoreContents::filled)) return move_to(spare);
+  }
+  if (now <= last_able_ + time_before_moving && !pool_.is_out_of_use(main, time_before_moving)) return;
+  if (const auto place = first_place(main, [&](HostId host) { return is_sound(host, StoreContents::empty); }))
+    move_to(place->host);
+}
+
+void VaultKeeper::move_to(HostId host) {
+  runtime_.warn("the vault moves to the store on {}", settings_.hosts[host].name);
+  state_.vault.last_host = host;
+  state_.vault.has_left_a_store = true;
+  std::swap(health_, spare_health_);
+  health_.failures = 0;
+  last_able_ = spare_last_not_whole_ = runtime_.now();
+  is_counted_ = is_filled_ = false;
+  last_report_.reset();
+}
+
+bool VaultKeeper::needs_spares() const {
+  if (settings_.shared_store) return false;
+  const bool is_filled = store_on(state_.vault.last_host.value_or(0)).contents == StoreContents::filled;
+  return !is_filled || runtime_.now() > last_whole_ + time_to_recover;
+}
+
+void VaultKeeper::keep_running(Store store, Health& health) {
+  const char* name = store == Store::main ? "the vault" : "the vault of a spare store";
+  std::vector<Disk*> running = processes(store);
+  drop_failed(name, running, !running.empty() && serves(*running.back()), health);
+  running = processes(store);
+  if (running.size() > 1) {
+    if (!may_take_over(*running.back(), health)) return;
+    runtime_.info("incarnation {} of {} has replaced {}", running.back()->incarnation, name,
                   running.front()->incarnation);
     pool_.wipe(*running.front());
-    ++state_.vault.rebuilds;
-    health_.failures = 0;
-  } else if (running.empty() ||
-             (running.size() == 1 &&
-              is_due(*running.front(), schedule_.vault_turn_after(running.front()->created)))) {
-    if (may_retry(health_)) start();
+    if (store == Store::main) ++state_.vault.rebuilds;
+    health.failures = 0;
+    return;
   }
-  Grant duties{.vault = {settings_.scrub_bytes_per_second, settings_.period}};
-  if (last_report_) {
-    duties.vault.recheck = last_report_->lost;
-    std::ranges::copy(last_report_->damaged, std::back_inserter(duties.vault.recheck));
-    if (last_report_->census != Census::complete) duties.vault.counted_below = last_report_->counted_below;
-  }
-  for (Disk& bay : state_.vault.bays) {
-    if (bay.is_ordered_to<Wipe>()) pool_.wipe(bay);
-    pool_.grant(bay, Role::vault, duties);
+  if ((!running.empty() && !needs_successor(*running.front(), health)) || !may_retry(health)) return;
+  const std::optional<Place> place = fresh_place(store);
+  if (!place) return;
+  const std::string variant = running.empty() ? "" : running.front()->variant;
+  start_successor(name, state_.vault.bays.emplace_back(Disk{.place = *place}), variant,
+                  state_.vault.last_incarnation, health);
+  if (store == Store::main) {
+    state_.vault.last_host = place->host;
+  } else {
+    last_spare_ = place->host;
   }
 }
 
-std::vector<Disk*> VaultKeeper::processes() const {
+bool VaultKeeper::needs_successor(const Disk& bay, const Health& health) const {
+  if (is_due(bay, schedule_.vault_turn_after(bay.created))) return true;
+  const VaultReport* report = pool_.vault_report(bay);
+  if (report == nullptr || !bay.grant || runtime_.now() < health.started + min_life) return false;
+  // An operator has accepted the store as it is.
+  const bool waits_in_vain = bay.grant->vault.must_fill_first && report->census == Census::stalled &&
+                             store_on(bay.place.host).contents == StoreContents::filled;
+  return waits_in_vain || is_behind(*report);
+}
+
+// They are saved, or a restart would end an alarm with nothing repaired.
+void VaultKeeper::note_suspects() {
+  if (!last_report_) return;
+  std::vector<NodeId> suspects = last_report_->lost;
+  const auto add = [&](const std::vector<NodeId>& more) {
+    for (const NodeId node : more) {
+      if (suspects.size() < 2 * VaultReport::max_listed && std::ranges::count(suspects, node) == 0)
+        suspects.push_back(node);
+    }
+  };
+  add(last_report_->damaged);
+  if (last_report_->census != Census::complete) add(state_.vault.suspects);
+  state_.vault.suspects = std::move(suspects);
+}
+
+void VaultKeeper::grant_leases() {
+  const bool is_counting = last_report_ && last_report_->census != Census::complete;
+  for (Disk& bay : state_.vault.bays) {
+    if (bay.is_ordered_to<Wipe>()) pool_.wipe(bay);
+    if (bay.grant) continue;
+    const bool is_main = std::ranges::count(processes(), &bay) > 0;
+    pool_.grant(bay, Role::vault,
+                {.vault = {.scrub_bytes_per_second = settings_.scrub_bytes_per_second,
+                           .period = settings_.period,
+                           .recheck = state_.vault.suspects,
+                           .counted_below = is_main && is_counting ? last_report_->counted_below : 0,
+                           .must_fill_first = store_on(bay.place.host).contents != StoreContents::filled}});
+  }
+}
+
+std::vector<Disk*> VaultKeeper::processes(Store store) const {
   std::vector<Disk*> kept;
   for (Disk& bay : state_.vault.bays) {
-    if (!bay.is_ordered_to<Wipe>()) kept.push_back(&bay);
+    const bool is_main = settings_.shared_store || bay.place.host == state_.vault.last_host;
+    if (!bay.is_ordered_to<Wipe>() && is_main == (store == Store::main)) kept.push_back(&bay);
   }
   return kept;
 }
@@ -76,9 +174,26 @@ bool VaultKeeper::serves(const Disk& bay) const {
   return report != nullptr && report->serving;
 }
 
-bool VaultKeeper::may_take_over(const Disk& bay) const {
+StoreReport VaultKeeper::store_on(HostId host) const {
+  const AgentReport* report = pool_.report(host);
+  return report != nullptr && settings_.hosts[host].role == Role::vault ? report->store : StoreReport{};
+}
+
+// It does not hear of new segments, so it does not know what it lacks.
+bool VaultKeeper::is_behind(const VaultReport& report) const {
+  return report.sealed.value_or(0) < lately_sealed_[0];
+}
+
+// Unless a census finds otherwise.
+bool VaultKeeper::is_whole(const VaultReport& report) const {
+  return report.missing == 0 && report.trouble != StoreTrouble::unreadable && report.damaged.empty() &&
+         report.lost.empty() && !is_behind(report) &&
+         report.stored >= watch_.sealed() - std::min(watch_.sealed(), segments_in_flight);
+}
+
+bool VaultKeeper::may_take_over(const Disk& bay, const Health& health) const {
   return serves(bay) && (!is_counted_ || pool_.vault_report(bay)->census == Census::complete ||
-                         runtime_.now() >= health_.started + time_to_count);
+                         runtime_.now() >= health.started + time_to_count);
 }
 
 // A new warden does not know which host's store its predecessor used.
@@ -97,39 +212,55 @@ SegmentNumber VaultKeeper::confirmed_below() const {
   return end;
 }
 
-void VaultKeeper::start() {
-  const std::optional<Place> place = fresh_place();
-  if (!place) return;
-  VaultState& vault = state_.vault;
-  const std::string variant = processes().empty() ? "" : processes().front()->variant;
-  start_successor("the vault", vault.bays.emplace_back(Disk{.place = *place}), variant,
-                  vault.last_incarnation, health_);
-  if (!settings_.shared_store && vault.last_host && vault.last_host != place->host) {
-    runtime_.warn("the vault moves to {}, whose store must be filled", settings_.hosts[place->host].name);
-    health_.failures = 0;
-    vault.has_left_a_store = true;
-    is_counted_ = is_filled_ = false;
-    last_report_.reset();
+// Hosts that share a store take turns, and so do the spares.
+std::optional<Place> VaultKeeper::fresh_place(Store store) const {
+  const std::optional<HostId> last = state_.vault.last_host;
+  if (store == Store::spare) {
+    return first_place(last_spare_ + 1, [&](HostId host) {
+      return host != last && store_on(host).contents >= StoreContents::partial;
+    });
   }
-  vault.last_host = place->host;
+  if (!settings_.shared_store) return first_place(0, [&](HostId host) { return host == last; });
+  // One failed successor does not cost the fresh host.
+  const std::vector<Disk*> running = processes();
+  const auto is_fresh = [&](HostId host) {
+    return running.empty() || health_.failures > 1 || host != running.front()->place.host;
+  };
+  const std::size_t next = last ? *last + 1 : 0;
+  const std::optional<Place> fresh = first_place(next, is_fresh);
+  return fresh ? fresh : first_place(next, std::not_fn(is_fresh));
 }
 
-// The hosts take turns, unless each has a store of its own. Then no failure of a vault moves it, since a
-// hostile one could so make the seat give up its history.
-std::optional<Place> VaultKeeper::fresh_place() const {
-  if (!has_hosts()) return std::nullopt;
-  const std::optional<HostId> last = state_.vault.last_host;
-  const HostId home = last.value_or(settings_.first_vault_host());
-  if (!settings_.shared_store && !pool_.is_out_of_use(home, silence_before_moving))
-    return pool_.free_place(home, Role::vault);
+std::optional<Place> VaultKeeper::first_place(std::size_t from, const std::function<bool(HostId)>& suits) const {
   for (std::size_t step = 0; step < settings_.hosts.size(); ++step) {
-    const auto host = static_cast<HostId>((home + step + (last ? 1 : 0)) % settings_.hosts.size());
-    if (const auto place = pool_.free_place(host, Role::vault)) return place;
+    const auto host = static_cast<HostId>((from + step) % settings_.hosts.size());
+    if (const auto place = pool_.free_place(host, Role::vault); place && suits(host)) return place;
   }
   return std::nullopt;
 }
 
+void VaultKeeper::observe_hosts() {
+  const Time now = runtime_.now();
+  const std::vector<Disk*> spares = processes(Store::spare);
+  const VaultReport* report = spares.empty() ? nullptr : pool_.vault_report(*spares.front());
+  const bool is_spare_whole = report != nullptr && report->census == Census::complete && is_whole(*report);
+  spare_last_not_whole_ = is_spare_whole ? std::min(spare_last_not_whole_, now) : now;
+  for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
+    if (store_on(host).trouble.empty()) {
+      store_troubled_since_.erase(host);
+    } else {
+      store_troubled_since_.try_emplace(host, now);
+    }
+  }
+}
+
 void VaultKeeper::observe() {
+  observe_hosts();
+  last_whole_ = std::min(last_whole_, runtime_.now());
+  if (std::chrono::abs(runtime_.now() - sealed_noted_) >= time_to_recover) {
+    sealed_noted_ = runtime_.now();
+    lately_sealed_ = {lately_sealed_[1], watch_.sealed()};
+  }
   const std::vector<const VaultReport*> serving = reports();
   if (serving.empty()) {
     // Anything may happen to a store that nobody watches, so the next census begins anew.
@@ -150,6 +281,7 @@ void VaultKeeper::observe() {
   if (!is_new) last_report_ = *serving.front();
   if (last_report_->trouble == StoreTrouble::none) last_untroubled_ = runtime_.now();
   if (last_report_->has_checkpoint) last_with_checkpoint_ = runtime_.now();
+  if (is_counted_ && is_whole(*last_report_)) last_whole_ = runtime_.now();
 }
 
 void VaultKeeper::describe(WardenStatus& status) const {
@@ -168,6 +300,15 @@ void VaultKeeper::describe(WardenStatus& status) const {
       status.alarms.push_back({"wipe_delayed", fmt::format("{} fails to free a vault's bay",
                                                            settings_.hosts[bay.place.host].name)});
   }
+  for (const auto& [host, since] : store_troubled_since_) {
+    if (now <= since + time_to_recover) continue;
+    status.alarms.push_back({"store_failing", fmt::format("the store of seat {} on {}: {}", settings_.seat,
+                                                          settings_.hosts[host].name, store_on(host).trouble)});
+  }
+  for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
+    if (store_on(host).has_files_in_bays)
+      status.alarms.push_back({"unknown_disk", "a bay holds files of unknown origin on " + settings_.hosts[host].name});
+  }
   if (last_report_) describe_store(*last_report_, status);
 }
 
@@ -176,10 +317,7 @@ void VaultKeeper::describe_store(const VaultReport& report, WardenStatus& status
     status.alarms.push_back({name, fmt::format("the store of seat {} {}", settings_.seat, detail)});
   };
   status.history_bytes = report.bytes;
-  status.history_complete = !reports().empty() && is_counted_ && watch_.header() && report.missing == 0 &&
-                            report.trouble != StoreTrouble::unreadable && report.damaged.empty() &&
-                            report.lost.empty() &&
-                            report.stored >= watch_.sealed() - std::min(watch_.sealed(), segments_in_flight);
+  status.history_complete = !reports().empty() && is_counted_ && watch_.header() && is_whole(report);
   if (report.trouble == StoreTrouble::full) {
     alarm("store_full", "has no room");
   } else if (report.trouble != StoreTrouble::none && runtime_.now() > last_untroubled_ + time_to_recover) {
@@ -188,7 +326,16 @@ void VaultKeeper::describe_store(const VaultReport& report, WardenStatus& status
   }
   if (runtime_.now() > last_with_checkpoint_ + time_to_store_checkpoint)
     alarm("checkpoint_late", "lacks a checkpoint that was due hours ago");
-  if (report.missing > 0) alarm("store_incomplete", fmt::format("lacks {} segments", report.missing));
+  if (report.missing > 0) {
+    const StoreContents contents = store_on(state_.vault.last_host.value_or(0)).contents;
+    const bool is_new = contents == StoreContents::empty || contents == StoreContents::partial;
+    alarm("store_incomplete",
+          fmt::format("lacks {} segments{}{}", report.missing, is_new ? ". It is new, and counts once it has them" : "",
+                      is_new && !report.lost.empty() ? ": bring back the old store, or else run `keelhold store accept`" : ""));
+  } else if (!reports().empty() && is_behind(report)) {
+    alarm("store_incomplete", fmt::format("lacks {} segments, of which its vault has not heard",
+                                          lately_sealed_[0] - report.sealed.value_or(0)));
+  }
   if (!report.damaged.empty()) {
     alarm("segment_damaged", "has damage in " + list_of(report.damaged));
   } else if (runtime_.now() < repair_shown_until_) {

@@ -9,6 +9,10 @@ namespace keelhold {
 //
 // A vault has no disk, and no order reaches the store. So nothing is copied, and nothing that a vault says
 // can prolong its life.
+//
+// Where each host has a store of its own, the one on `last_host` is the main store, and the others are spares.
+// While the main store is not known to be whole, a second vault serves the spares that hold anything, in turn.
+// A spare that proves better becomes the main store. So `last_host` only says where to look first.
 class VaultKeeper : DisklessKeeper {
  public:
   using DisklessKeeper::DisklessKeeper;
@@ -25,19 +29,44 @@ class VaultKeeper : DisklessKeeper {
   bool is_refilling() const;
 
  private:
+  enum class Store : u8 { main, spare };
+
   // Those that are not being wiped, oldest first.
-  std::vector<Disk*> processes() const;
+  std::vector<Disk*> processes(Store store = Store::main) const;
   std::vector<const VaultReport*> reports() const;
   bool serves(const Disk& bay) const;
   bool has_hosts() const;
-  bool may_take_over(const Disk& bay) const;
+  StoreReport store_on(HostId host) const;
+  bool is_behind(const VaultReport& report) const;
+  bool is_whole(const VaultReport& report) const;
 
-  void start();
-  std::optional<Place> fresh_place() const;
+  void choose_main_store();
+  void move_to(HostId host);
+  bool needs_spares() const;
+  void keep_running(Store store, Health& health);
+  bool may_take_over(const Disk& bay, const Health& health) const;
+  bool needs_successor(const Disk& bay, const Health& health) const;
+  std::optional<Place> fresh_place(Store store) const;
+  // On the first host from that one on, in a circle, that `suits`.
+  std::optional<Place> first_place(std::size_t from, const std::function<bool(HostId)>& suits) const;
+  void note_suspects();
+  void grant_leases();
+
+  void observe_hosts();
   void describe_store(const VaultReport& report, WardenStatus& status) const;
 
   // None of this need survive a restart of the warden.
   Health health_{.served = runtime_.now()};
+  Health spare_health_ = health_;
+  HostId last_spare_ = 0;
+  Time last_decided_;
+  Time last_able_;  // the main store's host could run a vault, and write for it
+  Time last_whole_ = runtime_.now();
+  Time spare_last_not_whole_ = runtime_.now();
+  std::map<HostId, Time> store_troubled_since_;
+  // How many segments the watch knew of at two recent moments, the earlier first.
+  std::array<SegmentNumber, 2> lately_sealed_{};
+  Time sealed_noted_;
   Time last_in_service_ = runtime_.now();
   Time last_untroubled_ = runtime_.now();
   Time last_with_checkpoint_ = runtime_.now();

@@ -117,6 +117,9 @@ def test_a_lost_store_is_noticed_and_refilled_under_load(new_cluster, how):
         if how == "replaced":
             store.mkdir(exist_ok=True)
         shutil.rmtree(old)
+        if how == "removed":
+            wait_until("just that seat says so", lambda: alarmed(cluster, "store_failing") == {SEAT})
+            store.mkdir()
     wait_until("it has all that it had", lambda: stores.holds_all(store, originals))
     assert_all_is_well(cluster, load)
     assert replica.alive()
@@ -194,5 +197,5 @@ def test_an_attacker_who_roams_through_every_vault_changes_no_object(new_cluster
     assert_all_is_well(cluster, load)
     assert nothing_has_changed()
     for seat in range(4):
-        assert {path.name for path in store_of(cluster, seat).iterdir()} == {"segment", "page", "index", "checkpoint", "piece"}
+        assert {path.name for path in store_of(cluster, seat).iterdir()} == {"segment", "page", "index", "checkpoint", "piece", "owner"}
         assert stores.objects_in(store_of(cluster, seat)) == stores.objects_in(store_of(cluster, 0))

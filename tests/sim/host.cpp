@@ -1,5 +1,7 @@
 #include "sim/host.hpp"
 
+#include "history/file_store.hpp"
+#include "history/store_marks.hpp"
 #include "storage/first_disk.hpp"
 #include "storage/fork_notice.hpp"
 
@@ -20,6 +22,7 @@ Host::Host(Stage& stage, Site site, const PoolHost& description, Duration skew, 
       role_(description.role),
       skew_(skew),
       store_(store),
+      filled_mark_(file_name_of(filled_mark(stage.cluster().id(), seat_of(site)))),
       name_(description.name),
       to_warden_(std::move(to_warden)),
       slots_(description.bays),
@@ -127,6 +130,7 @@ void Host::crash(Bay bay, std::string reason) {
 Expected<Digest> Host::start(Bay bay, const Start& order) {
   Slot& slot = slots_[bay];
   KEELHOLD_ASSERT(!slot.key);
+  slot.has_marked_store = false;
   if (has_fork_notice(bay) == true) stage_.fail("{} uses a disk with a fork notice again", name_);
   slot.key.emplace(stage_.random().bytes<32>());
   while_alive(bay, stage_.random().between(1ms, longest_start),
@@ -151,6 +155,18 @@ void Host::save_record(const WardenRecord& record) {
   runtime_->run(
       Queue::log, [this, record] { return record_ = record, true; },
       [this](bool /*saved*/) { agent_->on_record_saved({}); });
+}
+
+std::optional<StoreReport> Host::store_report() {
+  if (role_ != Role::vault) return std::nullopt;
+  if (store_.peek(filled_mark_) != nullptr) return StoreReport{StoreContents::filled};
+  return StoreReport{store_.names().empty() ? StoreContents::empty : StoreContents::partial};
+}
+
+// As on a real host, a vault's word does not mark a store that was emptied under it.
+void Host::mark_store_filled(Bay bay) {
+  if (role_ != Role::vault || std::exchange(slots_[bay].has_marked_store, true)) return;
+  if (store_.peek(filled_mark_) == nullptr) store_.put(filled_mark_, Bytes{1});
 }
 
 Expected<bool> Host::has_fork_notice(Bay bay) {

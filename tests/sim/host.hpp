@@ -74,6 +74,7 @@ class Host final : Machine {
     BayDisk disk;
     std::optional<SigningKey> key;  // from the start of a process, which is before its grant
     std::unique_ptr<Process> process;
+    bool has_marked_store = false;
   };
 
   std::vector<std::string> approved_variants() override { return {"alder", "birch", "cedar"}; }
@@ -93,6 +94,8 @@ class Host final : Machine {
   WitnessReport witness_report() override {
     return role_ == Role::door ? WitnessReport{} : witness_.report();
   }
+  std::optional<StoreReport> store_report() override;
+  void mark_store_filled(Bay bay) override;
   void report_to_warden(const AgentReport& report) override { to_warden_(report); }
 
   // Runs `event` on the agent's thread, unless the bay's present process is gone by then.
@@ -108,6 +111,7 @@ class Host final : Machine {
   Role role_;
   Duration skew_;
   MemoryFiles& store_;
+  std::string filled_mark_;
   std::string name_;
   Term term_ = 0;
   bool is_kept_down_ = false;

@@ -1,6 +1,8 @@
 #include <sys/prctl.h>
 
 #include "cli/command.hpp"
+#include "host/store_identity.hpp"
+#include "os/cluster_files.hpp"
 #include "os/threads.hpp"
 #include "vault/s3/s3_store.hpp"
 #include "vault/s3/sealing.hpp"
@@ -16,6 +18,7 @@ constexpr u32 max_retention_days = 50 * 365;
 
 struct Options {
   std::filesystem::path file;
+  std::filesystem::path agent_config;
   u32 retention_days = 0;
   int readers = 0;
 };
@@ -50,7 +53,23 @@ void serve(S3Client& client, int readers) {
   for (std::thread& thread : threads) thread.join();
 }
 
+Expected<> accept(const std::filesystem::path& agent_config, Output& output) {
+  const auto config = load_agent_config(agent_config);
+  KEELHOLD_TRY(config);
+  if (config->role != Role::vault) return failure("{} has no store: name a vault host's file", config->name);
+  const auto cluster = load_cluster(config->genesis);
+  KEELHOLD_TRY(cluster);
+  StoreIdentity identity(*cluster, *config, std::filesystem::canonical(agent_config).parent_path());
+  KEELHOLD_TRY(identity.adopt());
+  KEELHOLD_TRY(identity.mark_filled());
+  output.json = {{"store", config->store.string()}};
+  output.say("{} now counts as the store of seat {}, whatever it lacks.", config->store.string(),
+             config->seat);
+  return {};
+}
+
 Expected<> run(const Options& options, Output& output) {
+  if (!options.agent_config.empty()) return accept(options.agent_config, output);
   ::prctl(PR_SET_DUMPABLE, 0);
   output.json["sealed"] = false;
   auto config = load_bucket_config(options.file);
@@ -79,6 +98,9 @@ Action store_command(CLI::App& command) {
       ->required()
       ->check(CLI::Range(1U, max_retention_days));
   add("check", "Prove again that a bucket refuses a delete");
+  command.add_subcommand("accept", "Let a new store count, although part of the journal is lost for good")
+      ->add_option("--config", options->agent_config, "The vault host's agent.toml")
+      ->required();
   add("serve", "Answer the sockets that an agent, `audit` or `recover` passes to this process")
       ->add_option("--readers", options->readers, "How many processes read")
       ->required()

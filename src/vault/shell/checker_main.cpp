@@ -43,7 +43,8 @@ void run_checker_if_asked(int argc, char** argv) {
                         [&](const AnyOffer& offer) { return std::visit(admit, offer); }));
     }));
   }
-  for (std::thread& thread : threads) thread.join();
+  for (const u8 heartbeat = 0; ::write(STDIN_FILENO, &heartbeat, 1) == 1;) std::this_thread::sleep_for(500ms);
+  stop({"its agent has gone"});
 }
 
 }  // namespace keelhold

@@ -83,6 +83,8 @@ class Reader final : public StoreReader {
       } else if (!entry->is_symlink(error) && entry->is_directory(error)) {
         auto goes_on = walk(folder / file, depth - 1, stem, visit);
         if (!goes_on || !*goes_on) return goes_on;
+      } else if (error && !is_absent(error)) {
+        break;
       }
     }
     if (!error || is_absent(error)) return true;

@@ -174,7 +174,7 @@ class Bucket:
         keelhold("store", "seal", self.file, "--retention-days", 3653)
         return self
 
-    def versions(self, without=("checkpoint/", "piece/")):
+    def versions(self, without=("checkpoint/", "piece/", "owner/")):
         """The checksum of each version of each of the journal's objects, by key and version."""
         pages = list(self.service.client.get_paginator("list_object_versions").paginate(Bucket=self.name))
         assert not any(page.get("DeleteMarkers") for page in pages)

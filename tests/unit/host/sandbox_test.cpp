@@ -85,6 +85,20 @@ TEST_F(SandboxTest, AStoreCannotBeLeased) {
   EXPECT_EQ(try_lease({.store = disks_.path(1)}), refused);
 }
 
+// The disk stands for a volume that is mounted on the store later, and so is not read-only.
+TEST_F(SandboxTest, WhoeverReadsAStoreCanChangeNoFileOnAnyMount) {
+  const Descriptor lock = disks_.claim(0).value();
+  for (const char* deed : {"write", "empty", "rename", "delete"}) {
+    const auto attempt_in = [&](const Cell& cell) {
+      const Inmate inmate = sandbox_.start(image_, {deed, disks_.path(1) / "log"}, cell).value();
+      EXPECT_TRUE(inmate.child.wait(60s));
+      return inmate.child.reap();
+    };
+    EXPECT_EQ(attempt_in({.disk = disks_.path(1), .store = disks_.path(0)}), refused) << deed;
+    EXPECT_EQ(attempt_in({.disk = disks_.path(1)}), worked) << deed;
+  }
+}
+
 TEST_F(SandboxTest, AllowsWhatAReplicaNeeds) {
   EXPECT_EQ(attempt("read", genesis_), worked);
   EXPECT_EQ(attempt("thread"), worked);

@@ -33,10 +33,20 @@ std::vector<std::string> RigHost::approved_variants() {
   return rig_.variants;
 }
 
+std::optional<StoreReport> RigHost::store_report() {
+  return rig_.settings.hosts[id_].role == Role::vault ? std::optional(store) : std::nullopt;
+}
+
+// A vault writes nothing in its bay.
+bool RigHost::is_empty(Bay bay) {
+  return !disks.contains(bay) || (store_report() && disks.at(bay).junk == 0);
+}
+
 Expected<Digest> RigHost::start(Bay bay, const Start& order) {
   EXPECT_FALSE(processes.contains(bay)) << "two processes on one disk";
   EXPECT_FALSE(disks[bay].has_fork_notice) << "a disk with a fork notice is used again";
   const PublicKey key = fakes::test_key("process", runtime_->random()).public_key();
+  if (store_report()) disks[bay].grant.reset();  // no vault leaves anything there
   processes[bay] = {key, order.variant};
   // A lease may have been signed and never delivered, so the converse does not hold.
   EXPECT_FALSE(disks[bay].grant && order.is_unused) << "a disk that was used would be refused";

@@ -50,7 +50,7 @@ class RigHost final : public Machine {
 
   std::vector<std::string> approved_variants() override;
   bool has_sandbox() override { return true; }
-  bool is_empty(Bay bay) override { return !disks.contains(bay); }
+  bool is_empty(Bay bay) override;
   Expected<Digest> start(Bay bay, const Start& order) override;
   u32 pid(Bay /*bay*/) override { return 1; }
   void tell(Bay bay, const ToProcess& message) override;
@@ -63,6 +63,8 @@ class RigHost final : public Machine {
   WardenRecord saved_record() override { return record_; }
   void save_record(const WardenRecord& record) override;
   WitnessReport witness_report() override { return witness; }
+  std::optional<StoreReport> store_report() override;
+  void mark_store_filled(Bay /*bay*/) override { store.contents = StoreContents::filled; }
   void report_to_warden(const AgentReport& report) override;
 
   bool doors_serve = true;
@@ -77,6 +79,7 @@ class RigHost final : public Machine {
   std::map<Bay, Process> processes;
 
   WitnessReport witness;
+  StoreReport store{StoreContents::empty};
 
  private:
   ReplicaReport replica_report(const Process& process) const;

@@ -259,6 +259,9 @@ bool attempt(std::string_view deed, const char* target, const char* self) {
   }
   if (deed == "read") return ::open(target, O_RDONLY) >= 0;
   if (deed == "write") return ::open(target, O_WRONLY | O_CREAT, 0600) >= 0;
+  if (deed == "empty") return ::open(target, O_RDONLY | O_TRUNC) >= 0;
+  if (deed == "rename") return ::renameat(AT_FDCWD, target, AT_FDCWD, target) == 0;
+  if (deed == "delete") return ::unlinkat(AT_FDCWD, target, 0) == 0;
   if (deed == "signal") return ::kill(std::atoi(target), 0) == 0;
   if (deed == "fork") return ::fork() >= 0;
   if (deed == "unshare") return ::unshare(CLONE_NEWUSER) == 0;

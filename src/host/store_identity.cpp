@@ -1,0 +1,194 @@
+#include "host/store_identity.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <set>
+#include <sstream>
+
+#include "history/store_marks.hpp"
+#include "os/cluster_files.hpp"
+#include "vault/shell/bucket_config.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t max_record_bytes = 16 * kib;
+// A store gains one with each recovery that keeps it.
+constexpr std::size_t max_owners = 1024;
+
+fs::path resolved(const fs::path& path) {
+  std::error_code error;
+  const fs::path found = fs::weakly_canonical(path, error);
+  return error ? path : found;
+}
+
+// Before the call, so that nothing lands in a mount point, and after it, since a claim rests on the result.
+WriteResult write_at(const fs::path& store, const StorePlace& place,
+                     const std::function<WriteResult()>& call) {
+  if (place_of_store(store) == place) {
+    WriteResult result = call();
+    if (place_of_store(store) == place) return result;
+  }
+  return {WriteResult::Status::failed, store.string() + " no longer leads to the store that was opened"};
+}
+
+class PinnedWriter final : public StoreWriter {
+ public:
+  PinnedWriter(std::shared_ptr<StoreWriter> writer, fs::path store, StorePlace place)
+      : writer_(std::move(writer)), store_(std::move(store)), place_(std::move(place)) {}
+
+  WriteResult create(const ObjectName& name, ByteView bytes) override {
+    if (name.id.kind == ObjectKind::owner)
+      return {WriteResult::Status::failed, "only an agent marks a store"};
+    return write_at(store_, place_, [&] { return writer_->create(name, bytes); });
+  }
+
+  WriteResult sync(const ObjectName& name) override {
+    return write_at(store_, place_, [&] { return writer_->sync(name); });
+  }
+
+ private:
+  std::shared_ptr<StoreWriter> writer_;
+  fs::path store_;
+  StorePlace place_;
+};
+
+Expected<bool> has_a_segment(StoreReader& reader) {
+  bool found = false;
+  KEELHOLD_TRY(reader.list(ObjectKind::segment, 0, [&](const ObjectId& /*id*/) {
+    found = true;
+    return false;
+  }));
+  return found;
+}
+
+}  // namespace
+
+Expected<StorePlace> place_of_store(const fs::path& store) {
+  if (!is_bucket_file(store)) return storage_at(store);
+  const auto config = load_bucket_config(store);
+  // Somebody may be editing it.
+  if (!config) return unreadable(tl::unexpected(config.error()));
+  return fmt::format("{}/{}", config->endpoint, config->bucket);
+}
+
+StoreIdentity::StoreIdentity(const Cluster& cluster, const AgentConfig& config, fs::path home)
+    : store_(config.store), home_(std::move(home)), seat_(config.seat), cluster_(cluster.id()) {
+  if (const auto& descent = cluster.genesis().descent) parent_ = descent->parent;
+}
+
+Expected<std::optional<StoreIdentity::Record>> StoreIdentity::load_record() const {
+  const auto bytes = load_file(record_file(), max_record_bytes);
+  if (is_unreadable(bytes)) return tl::unexpected(bytes.error());
+  if (!bytes) {
+    // Only the home itself can say that it has none. Writing one would make a missing home anew.
+    const auto key = storage_at(home_ / "key");
+    if (!key) return unreadable(tl::unexpected(key.error()));
+    return std::nullopt;
+  }
+  std::istringstream lines(std::string(bytes->begin(), bytes->end()));
+  Record record;
+  lines >> record.store >> record.volume;
+  return record;
+}
+
+Expected<> StoreIdentity::update_record(const std::optional<Record>& known) const {
+  const auto volume = mount_point_of(store_);
+  KEELHOLD_TRY(volume);
+  const bool has_volume = !is_bucket_file(store_) && mount_point_of(home_) != *volume;
+  const Record record{resolved(store_), has_volume ? *volume : fs::path()};
+  if (known == record) return {};
+  std::ostringstream lines;
+  lines << record.store << '\n' << record.volume << '\n';
+  return store_file(record_file(), bytes_of(lines.str()), Readers::everyone);
+}
+
+Expected<> StoreIdentity::check_present(const std::optional<Record>& known) const {
+  if (is_bucket_file(store_)) return {};
+  if (!known || known->store != resolved(store_)) return prepare_store(store_);
+  if (!known->volume.empty() && mount_point_of(known->volume).value_or(known->volume) != known->volume) {
+    return failure(
+        "nothing is mounted at {}, where the store was: mount it. If it is gone for good, delete {}",
+        known->volume.string(), record_file().string());
+  }
+  if (const auto found = storage_at(store_); found || is_unreadable(found)) return {};
+  return failure("{} is missing: bring it back. If it is lost, put an empty directory in its place",
+                 store_.string());
+}
+
+Expected<AdoptedStore> StoreIdentity::adopt() {
+  const auto known = load_record();
+  KEELHOLD_TRY(known);
+  KEELHOLD_TRY(check_present(*known));
+  const auto place = place_of_store(store_);
+  KEELHOLD_TRY(place);
+  // A volume may have gone in between.
+  KEELHOLD_TRY(check_present(*known));
+  if (!open_ || place_ != *place) {
+    auto opened = open_store(store_);
+    if (!opened) return unreadable(tl::unexpected(opened.error()));
+    open_ = std::move(*opened);
+    place_ = *place;
+  }
+  auto adopted = examine(*known);
+  // A bucket's process may have ended, or have an old key.
+  if (!adopted) open_.reset();
+  return adopted;
+}
+
+Expected<AdoptedStore> StoreIdentity::examine(const std::optional<Record>& known) {
+  StoreReader& reader = *open_->reader;
+  const auto marks = reader.copies(owner_mark(cluster_, seat_).id);
+  KEELHOLD_TRY(marks);
+  bool is_filled = std::ranges::count(*marks, filled_mark(cluster_, seat_), &StoredCopy::name) > 0;
+  const Expected<bool> has_segments = is_filled ? true : has_a_segment(reader);
+  KEELHOLD_TRY(has_segments);
+
+  Expected<> written;
+  if (marks->empty()) {
+    std::set<ObjectId> owners;
+    KEELHOLD_TRY(reader.list(ObjectKind::owner, 0, [&](const ObjectId& id) {
+      owners.insert(id);
+      return owners.size() < max_owners;
+    }));
+    // A host that shares the store may have marked it just now, and begun to fill it.
+    const bool is_own = owners.contains(owner_mark(cluster_, seat_).id);
+    if (!owners.empty() && !is_own && !(parent_ && owners.contains(owner_mark(*parent_, seat_).id))) {
+      return failure(
+          "{} is another seat's or cluster's store: put this seat's there. If it is a copy for this seat, "
+          "delete its folder `owner`",
+          store_.string());
+    }
+    // It was filled before this host first ran, or by a release that made no marks.
+    is_filled = *has_segments && !known && !is_own;
+    written = write(is_filled ? filled_mark(cluster_, seat_) : owner_mark(cluster_, seat_));
+  }
+  if (written && place_of_store(store_) == place_) written = update_record(known);
+  if (written && !is_bucket_file(store_) && ::access(store_.c_str(), W_OK) != 0)
+    written = system_failure("cannot write to", store_.native());
+  const StoreContents unfilled = *has_segments ? StoreContents::partial : StoreContents::empty;
+  return AdoptedStore{place_, is_filled ? StoreContents::filled : unfilled, marks->empty() && known,
+                      written ? "" : written.error().message};
+}
+
+Expected<> StoreIdentity::mark_filled() {
+  return write(filled_mark(cluster_, seat_));
+}
+
+Expected<> StoreIdentity::write(const ObjectName& mark) {
+  const std::string text = fmt::format("The store of seat {} of the cluster {}.\n", seat_, to_hex(cluster_));
+  const WriteResult result =
+      write_at(store_, place_, [&] { return open_->writer->create(mark, bytes_of(text)); });
+  if (!result.is_stored()) return failure("{}", result.cause);
+  return {};
+}
+
+std::shared_ptr<StoreWriter> pinned_writer(std::shared_ptr<StoreWriter> writer, fs::path store,
+                                           StorePlace place) {
+  return std::make_shared<PinnedWriter>(std::move(writer), std::move(store), std::move(place));
+}
+
+}  // namespace keelhold

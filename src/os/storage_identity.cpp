@@ -1,0 +1,53 @@
+#include "os/storage_identity.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <cerrno>
+
+#include "os/descriptor.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace fs = std::filesystem;
+
+Expected<struct statx> look_at(const fs::path& path) {
+  struct statx about{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &about) == 0) return about;
+  const bool is_missing = errno == ENOENT || errno == ENOTDIR;
+  const auto error = system_failure("cannot find", path.native());
+  return is_missing ? error : unreadable(error);
+}
+
+}  // namespace
+
+Expected<StorageId> storage_at(const fs::path& path) {
+  return look_at(path).map([](const struct statx& about) {
+    const u64 born_ns = static_cast<u64>(about.stx_btime.tv_sec) * 1'000'000'000 + about.stx_btime.tv_nsec;
+    return StorageId{makedev(about.stx_dev_major, about.stx_dev_minor), about.stx_ino,
+                     (about.stx_mask & STATX_BTIME) != 0 ? born_ns : 0};
+  });
+}
+
+Expected<> check_leads_to(const fs::path& path, const StorageId& storage) {
+  const auto found = storage_at(path);
+  KEELHOLD_TRY(found);
+  if (*found != storage) return failure("{} was replaced, unmounted or mounted over", path.string());
+  return {};
+}
+
+Expected<fs::path> mount_point_of(const fs::path& path) {
+  std::error_code error;
+  fs::path point = fs::canonical(path, error);
+  if (error) return unreadable(failure("cannot resolve {}: {}", path.string(), error.message()));
+  for (; point.has_relative_path(); point = point.parent_path()) {
+    const auto about = look_at(point);
+    KEELHOLD_TRY(about);
+    if ((about->stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) break;
+  }
+  return point;
+}
+
+}  // namespace keelhold

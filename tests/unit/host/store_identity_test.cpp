@@ -1,0 +1,82 @@
+#include "host/store_identity.hpp"
+
+#include <gmock/gmock.h>
+
+#include "fakes/test_cluster.hpp"
+#include "history/store_marks.hpp"
+#include "os/cluster_files.hpp"
+#include "unit/host/scratch.hpp"
+#include "vault/shell/directory_store.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class StoreIdentities : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(store_file(home / "key", {}, Readers::owner)); }
+  Expected<AdoptedStore> adopt() { return adopt_store(test.cluster(), config, home); }
+  void put(const ObjectName& name) const {
+    ASSERT_TRUE(directory_writer(config.store)->create(name, bytes_of("x")).is_stored());
+  }
+
+  Scratch scratch;
+  fakes::TestCluster test;
+  fs::path home = scratch.path;
+  AgentConfig config{.seat = 1, .role = Role::vault, .store = scratch.path / "stores" / "seat1"};
+  ObjectName segment{{ObjectKind::segment, {0, 0}, Digest{1}}};
+};
+
+TEST_F(StoreIdentities, AUsedStoreIsNotMadeAnew) {
+  EXPECT_FALSE(adopt().value().is_replacement);
+  fs::remove_all(config.store);
+  EXPECT_THAT(adopt().error().message, HasSubstr("is missing"));
+  EXPECT_FALSE(fs::exists(config.store));
+  fs::create_directory(config.store);
+  EXPECT_TRUE(adopt().value().is_replacement);
+}
+
+TEST_F(StoreIdentities, ANewStoreIsNotFilledUntilItIsMarkedSo) {
+  StoreIdentity identity(test.cluster(), config, home);
+  EXPECT_EQ(identity.adopt().value().contents, StoreContents::empty);
+  put(segment);
+  EXPECT_EQ(adopt().value().contents, StoreContents::partial);
+  ASSERT_TRUE(identity.mark_filled());
+  EXPECT_EQ(adopt().value().contents, StoreContents::filled);
+}
+
+TEST_F(StoreIdentities, AStoreFromBeforeTheMarksCountsAtOnceButNotInPlaceOfAnother) {
+  put(segment);
+  EXPECT_EQ(adopt().value().contents, StoreContents::filled);
+  EXPECT_EQ(adopt().value().contents, StoreContents::filled);
+  fs::remove_all(config.store / "owner");
+  EXPECT_EQ(adopt().value().contents, StoreContents::partial);
+}
+
+TEST_F(StoreIdentities, AnotherSeatsOrClustersStoreIsRefusedAndLeftAlone) {
+  for (const ObjectName& mark : {filled_mark(test.cluster().id(), 2), owner_mark(Digest{7}, 1)}) {
+    fs::remove_all(config.store);
+    put(mark);
+    EXPECT_THAT(adopt().error().message, HasSubstr("another seat's or cluster's"));
+    EXPECT_FALSE(fs::exists(config.store / key_of(owner_mark(test.cluster().id(), 1))));
+  }
+}
+
+TEST_F(StoreIdentities, NothingIsWrittenOrAcknowledgedOnceThePathLeadsElsewhere) {
+  StoreIdentity identity(test.cluster(), config, home);
+  const auto writer =
+      pinned_writer(directory_writer(config.store), config.store, identity.adopt().value().place);
+  EXPECT_FALSE(writer->create(filled_mark(test.cluster().id(), 1), bytes_of("x")).is_stored());
+  ASSERT_TRUE(writer->create(segment, bytes_of("x")).is_stored());
+  fs::rename(config.store, scratch.path / "old");
+  EXPECT_FALSE(writer->create(segment, bytes_of("x")).is_stored());
+  EXPECT_FALSE(identity.mark_filled());
+  EXPECT_FALSE(fs::exists(config.store));
+  put(segment);
+  EXPECT_FALSE(writer->sync(segment).is_stored());
+}
+
+}  // namespace
+}  // namespace keelhold
