@@ -33,7 +33,7 @@ class Gateway:
 
     def __init__(self, url: str | Sequence[str] = "http://127.0.0.1:8470", *, token: str | None = None, book: int | None = None,
                  patience: float = 60, attempt_timeout: float | None = None, tls: ssl.SSLContext | None = None) -> None:
-        """With several URLs, a request that fails at one, or is silent for `attempt_timeout` (15 s), goes on at the next.
+        """A request that fails, or meets silence for `attempt_timeout` (15 s), is repeated: at the next URL, if there are several.
 
         A call keeps retrying for `patience` seconds, which may be math.inf. `book` is a gateway's number, and names the space of keys
         and ids. The default is the member's first. A key must keep its book.
@@ -74,8 +74,9 @@ class Gateway:
 
         transfers = [payment_json(payment) for payment in payments]
         body = {"transfers": transfers, "atomic": atomic}
-        attempts = self._post("/v1/batches", key, body, lambda json: [parse(one) for one in json["transfers"]])
-        return attempts.answer or [Unknown(detail=attempts.trouble)] * len(transfers)
+        attempts = self._post("/v1/batches", key, body,
+                              lambda json: [parse(one) for one, _ in zip(json["transfers"], transfers, strict=True)])
+        return [_outcome_of(attempts, attempts.answer[index] if attempts.answer else None) for index in range(len(transfers))]
 
     def capture(self, key: str, hold: int, amount: int | None = None) -> Settled | NoSuccess:
         """Pays all or part of the hold at that position, and frees the rest. Either party may, once."""
@@ -105,7 +106,7 @@ class Gateway:
         attempts = self._post("/v1/cancellations", key, {}, parse)
         if attempts.refusal and attempts.refusal.kind == "already-decided":
             return AlreadyDecided()
-        return attempts.answer or Unknown(detail=attempts.trouble)
+        return _outcome_of(attempts, attempts.answer)
 
     def look_up(self, id: int | str) -> Outcome:
         """Give the id as it was told."""
@@ -172,7 +173,7 @@ class Gateway:
 
     def _call(self, path: str, key: str, body: Json, success: type[T]) -> T | NoSuccess:
         attempts = self._post(path, key, body, lambda json: _expect(json, success))
-        return attempts.answer or Unknown(detail=attempts.trouble)
+        return _outcome_of(attempts, attempts.answer)
 
     def _post(self, path: str, key: str, body: Json, parse: Callable[[Any], T]) -> Attempts[T]:
         if not isinstance(key, str) or not re.fullmatch("[!-~]{1,255}", key):
@@ -184,6 +185,13 @@ class Gateway:
         if refusal and attempts.count == 1 and (refusal.status == 422 or (refusal.status == 404 and path.endswith("/returns"))):
             raise refusal
         return attempts
+
+
+def _outcome_of(attempts: Attempts[Any], told: T | None) -> T | Unknown:
+    """`told` is from the last 2xx. A later refusal keeps its id, and says what to change."""
+    if told is not None and not attempts.refusal:
+        return told
+    return Unknown(detail=attempts.trouble, id=told.id if isinstance(told, Unknown) else None)
 
 
 def _expect(json: Json, success: type[T]) -> T | NoSuccess:

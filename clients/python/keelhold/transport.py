@@ -55,7 +55,7 @@ class Transport:
         if not urls:
             raise ValueError("Give the URL of at least one gateway.")
         if attempt_timeout is None:
-            attempt_timeout = ATTEMPT_TIMEOUT if len(urls) > 1 else math.inf
+            attempt_timeout = ATTEMPT_TIMEOUT
         if math.isnan(patience) or not attempt_timeout > 0:
             raise ValueError("patience must be a number of seconds, and attempt_timeout a positive one.")
         self._patience = patience

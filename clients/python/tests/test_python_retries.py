@@ -110,6 +110,12 @@ def test_it_goes_past_a_silent_gateway():
         assert Gateway([silent, good], attempt_timeout=0.3).transfer("rent", PAYMENT).status == "settled"
 
 
+def test_by_default_a_silent_connection_to_the_only_gateway_is_given_up(monkeypatch):
+    monkeypatch.setattr("keelhold.transport.ATTEMPT_TIMEOUT", 0.3)
+    with serving(ANSWERS["silence"], ANSWERS["settled"]) as (url, _):
+        assert Gateway(url).transfer("rent", PAYMENT).status == "settled"
+
+
 def test_a_follower_goes_on_from_each_cursor_and_yields_no_empty_page():
     def page(cursor, *events):
         common = {"sequence": cursor[0], "position": "5", "time": "2027-05-01T09:30:00Z", "status": "done"}

@@ -16,13 +16,20 @@ export interface GatewayOptions {
   token?: string;
   /** How long a call keeps retrying. The default is a minute, and Infinity is allowed. */
   patienceMs?: number;
-  /** With several URLs: how long one gateway may be silent before the next is tried. The default is 15 s. */
+  /** How long one attempt may take before the next is made, at the next URL if there are several. The default is 15 s. */
   attemptMs?: number;
 }
 
 interface Reply {
   status: number;
   body: any;
+}
+
+interface Attempts {
+  attempts: number;
+  trouble: string;
+  reply?: Reply;
+  refusal?: ProblemError;
 }
 
 const FIRST_PAUSE_MS = 50;
@@ -37,7 +44,14 @@ const BIG_FIELDS = new Set([
   "id", "debit", "credit", "amount", "position", "account", "balance", "reserved", "available", "sequence", "timeout", "hold",
   "original", "count", "net_debit_cap", "max_accounts", "max_holds", "max_returns", "window", "sum", "net", "funded", "defunded", "debt",
 ]);
-const STATUSES = new Set(["settled", "pending", "done", "declined", "discarded", "unknown"]);
+const VERDICTS = new Set(["settled", "pending", "done", "declined", "discarded"]);
+
+/** Whether a body answers the request. A proxy's own page may have any code and type, and a `status` too. */
+type Fits = (body: any) => boolean;
+
+const has = (field: string): Fits => (body) => body?.[field] !== undefined;
+const isReceipt: Fits = (body) => typeof body === "string" && body.startsWith("keelhold-receipt");
+const isOutcome: Fits = (body) => has("id")(body) && (body.status === "unknown" || (VERDICTS.has(body.status) && has("position")(body)));
 
 export class Gateway {
   private readonly urls: string[];
@@ -93,8 +107,10 @@ export class Gateway {
 
   /** Up to 1,000 payments or holds. They execute in order, and each has its own outcome, unless they are `atomic`. */
   async batch<Sent extends Payment | Hold>(key: string, payments: Sent[], via?: Via & { atomic?: boolean }): Promise<BatchOutcome<Sent>[]> {
-    const { reply, trouble } = await this.pay("/v1/batches", key, via, { transfers: payments, atomic: via?.atomic });
-    return reply?.body.transfers ?? payments.map(() => ({ status: "unknown", detail: trouble }));
+    const { length } = payments;
+    const fits: Fits = (body) => Array.isArray(body?.transfers) && body.transfers.length === length && body.transfers.every(isOutcome);
+    const result = await this.pay("/v1/batches", key, via, { transfers: payments, atomic: via?.atomic }, fits);
+    return Array.from({ length }, (_, index) => outcomeOf(result, result.reply?.body.transfers[index]));
   }
 
   /**
@@ -102,34 +118,35 @@ export class Gateway {
    * After `already_decided`, repeat the original call to learn its verdict.
    */
   async cancel(key: string, via?: Via): Promise<Extract<Outcome, { detail: string }> | { status: "already_decided" }> {
-    const { reply, refusal, trouble } = await this.pay("/v1/cancellations", key, via, {});
-    if (refusal?.problem.type === "urn:keelhold:problem:already-decided") return { status: "already_decided" };
-    return reply?.body ?? { status: "unknown", detail: trouble };
+    const result = await this.pay("/v1/cancellations", key, via, {});
+    if (result.refusal?.problem.type === "urn:keelhold:problem:already-decided") return { status: "already_decided" };
+    return outcomeOf(result, result.reply?.body);
   }
 
   /** Give the id as it was told. */
   async lookUp(id: Id, via?: Via): Promise<Outcome> {
-    return this.read(`/v1/transfers/${encodeURIComponent(String(id))}`, gatewayHeader(via));
+    return this.read(`/v1/transfers/${encodeURIComponent(String(id))}`, isOutcome, gatewayHeader(via));
   }
 
   /** A fresh proof of the transfer's verdict, for verifyReceipt(). It shows your book and id. */
   async receipt(id: Id, via?: Via): Promise<string> {
-    return this.read(`/v1/transfers/${encodeURIComponent(String(id))}/receipt`, gatewayHeader(via));
+    return this.read(`/v1/transfers/${encodeURIComponent(String(id))}/receipt`, isReceipt, gatewayHeader(via));
   }
 
   /** The event at that position, if it names your member. */
   entry(position: bigint): Promise<Event> {
-    return this.read(entryPath(position));
+    return this.read(entryPath(position), has("sequence"));
   }
 
   /** A fresh proof of that event, for either party. It shows nobody's ids, so it is safe to hand on. */
   entryReceipt(position: bigint): Promise<string> {
-    return this.read(`${entryPath(position)}/receipt`);
+    return this.read(`${entryPath(position)}/receipt`, isReceipt);
   }
 
   /** One page of your member's feed, oldest first. With `wait`, it waits up to that many seconds for an event. */
   events({ after = "0", limit = 100, wait = 0 }: { after?: string | bigint; limit?: number; wait?: number } = {}): Promise<EventPage> {
-    return this.read(`/v1/events?after=${encodeURIComponent(String(after))}&limit=${limit}&wait=${wait}`, {}, 1000 * wait);
+    const path = `/v1/events?after=${encodeURIComponent(String(after))}&limit=${limit}&wait=${wait}`;
+    return this.read(path, has("next_after"), {}, 1000 * wait);
   }
 
   /**
@@ -145,14 +162,14 @@ export class Gateway {
   }
 
   balance(account: bigint): Promise<Balance> {
-    return this.read(`/v1/accounts/${encodeURIComponent(String(account))}/balance`);
+    return this.read(`/v1/accounts/${encodeURIComponent(String(account))}/balance`, has("balance"));
   }
 
   /** The account's settled transfers, newest first, fetched as they are needed. */
   async *statement(account: bigint): AsyncGenerator<StatementLine, void> {
     const path = `/v1/accounts/${encodeURIComponent(String(account))}/statement`;
     for (let cursor = ""; ; ) {
-      const page = await this.read(`${path}?limit=${LINES_PER_PAGE}${cursor}`);
+      const page = await this.read(`${path}?limit=${LINES_PER_PAGE}${cursor}`, has("transfers"));
       yield* page.transfers;
       if (page.next_cursor === undefined) return;
       cursor = `&cursor=${encodeURIComponent(page.next_cursor)}`;
@@ -160,37 +177,37 @@ export class Gateway {
   }
 
   member(): Promise<Member> {
-    return this.read("/v1/member");
+    return this.read("/v1/member", has("debt"));
   }
 
   window(number: bigint): Promise<SettlementWindow> {
-    return this.read(`/v1/windows/${encodeURIComponent(String(number))}`);
+    return this.read(`/v1/windows/${encodeURIComponent(String(number))}`, has("net"));
   }
 
   /** Returns once one of the gateways can pay. */
   health(): Promise<Health> {
-    return this.read("/v1/health");
+    return this.read("/v1/health", has("unsettled"));
   }
 
   private async call(path: string, key: string, via: Via | undefined, body: unknown): Promise<any> {
-    const { reply, trouble } = await this.pay(path, key, via, body);
-    return reply?.body ?? { status: "unknown", detail: trouble };
+    const result = await this.pay(path, key, via, body);
+    return outcomeOf(result, result.reply?.body);
   }
 
-  private async read(path: string, fields: Record<string, string> = {}, waitMs = 0): Promise<any> {
-    const { reply, refusal, trouble } = await this.insist(path, "GET", fields, undefined, waitMs);
+  private async read(path: string, fits: Fits, fields: Record<string, string> = {}, waitMs = 0): Promise<any> {
+    const { reply, refusal, trouble } = await this.insist(path, fits, "GET", fields, undefined, waitMs);
     if (reply) return reply.body;
     throw refusal ?? new Error(`No answer from ${this.urls.join(" or ")}: ${trouble}`);
   }
 
-  private async pay(path: string, key: string, via: Via | undefined, body: unknown) {
+  private async pay(path: string, key: string, via: Via | undefined, body: unknown, fits: Fits = isOutcome) {
     // Headers would send anything else as its text, so that every payment without a key shared "undefined".
     if (typeof key !== "string" || !/^[!-~]{1,255}$/.test(key)) {
       throw new TypeError("The idempotency key must be a string of 1 to 255 ASCII characters without spaces.");
     }
     const fields = { ...gatewayHeader(via), "Idempotency-Key": key, "Content-Type": "application/json" };
     const text = JSON.stringify(body, (_, value) => (typeof value === "bigint" ? String(value) : value));
-    const result = await this.insist(path, "POST", fields, text);
+    const result = await this.insist(path, fits, "POST", fields, text);
     // A refusal speaks for its own attempt alone, and a proxy may have made others. Only one that is about the contents
     // covers those too, since every attempt shares them: a 422, or the 404 for a return's original.
     const status = result.refusal?.problem.status;
@@ -199,19 +216,16 @@ export class Gateway {
   }
 
   /** Repeats a request until it is answered for now or refused, or patience ends. `reply` is the last 2xx. */
-  private async insist(path: string, method: string, fields: Record<string, string>, body?: string, waitMs = 0) {
-    const { token, patienceMs = 60_000, attemptMs = this.urls.length > 1 ? ATTEMPT_MS : Infinity } = this.options;
+  private async insist(path: string, fits: Fits, method: string, fields: Record<string, string>, body?: string, waitMs = 0) {
+    const { token, patienceMs = 60_000, attemptMs = ATTEMPT_MS } = this.options;
     const headers = new Headers(token === undefined ? fields : { ...fields, Authorization: `Bearer ${token}` });
     const deadline = performance.now() + patienceMs + waitMs;
-    const result: { attempts: number; trouble: string; reply?: Reply; refusal?: ProblemError } = {
-      attempts: 0,
-      trouble: "",
-    };
+    const result: Attempts = { attempts: 0, trouble: "" };
     for (let pauseMs = FIRST_PAUSE_MS, turn = this.current; ; this.current = turn = (turn + 1) % this.urls.length) {
       ++result.attempts;
       const timeoutMs = Math.min(deadline - performance.now(), attemptMs + waitMs);
       try {
-        result.reply = await exchange(new URL(this.urls[turn] + path), { method, headers, body }, timeoutMs);
+        result.reply = await exchange(new URL(this.urls[turn] + path), { method, headers, body }, timeoutMs, fits);
         if (result.reply.status === 200) return result;
       } catch (error) {
         result.trouble = String((error as Error).cause ?? error);
@@ -223,6 +237,11 @@ export class Gateway {
       pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
     }
   }
+}
+
+/** `told` is from the last 2xx. A later refusal keeps its id, and says what to change. */
+function outcomeOf({ refusal, trouble }: Attempts, told: any): any {
+  return told && !refusal ? told : { ...told, status: "unknown", detail: trouble };
 }
 
 function entryPath(position: bigint): string {
@@ -247,7 +266,7 @@ function gatewayHeader(via: Via = {}): Record<string, string> {
 }
 
 /** Throws a ProblemError only for the gateway's own word. What a proxy says tells nothing about a payment. */
-async function exchange(url: URL, request: RequestInit, timeoutMs: number): Promise<Reply> {
+async function exchange(url: URL, request: RequestInit, timeoutMs: number, fits: Fits): Promise<Reply> {
   const abort = new AbortController();
   const timer = setTimeout(() => abort.abort(), Math.min(Math.max(timeoutMs, 1), LONGEST_TIMER_MS));
   const [response, text] = await fetch(url, { ...request, signal: abort.signal })
@@ -258,11 +277,10 @@ async function exchange(url: URL, request: RequestInit, timeoutMs: number): Prom
     const problem = JSON.parse(text);
     if (String(problem.type).startsWith("urn:keelhold:")) throw new ProblemError(problem);
   }
-  if (response.ok && type === "application/json") {
-    const body = JSON.parse(text, revive);
-    if (request.method === "GET" || STATUSES.has((body.transfers?.[0] ?? body).status)) return { status: response.status, body };
+  if (response.ok) {
+    const body = type === "application/json" ? JSON.parse(text, revive) : text;
+    if (fits(body)) return { status: response.status, body };
   }
-  if (response.ok && text.startsWith("keelhold-receipt")) return { status: response.status, body: text };
   throw new Error(`HTTP ${response.status}, and not from a gateway`);
 }
 

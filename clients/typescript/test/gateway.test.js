@@ -13,7 +13,7 @@ const payment = { debit: 0n, credit: 1n, amount: 2n ** 62n + 1n };
 const answer = (status, type, body) => (response) =>
   response.writeHead(status, { "Content-Type": type, Connection: "close" }).end(JSON.stringify(body));
 const problem = (status) => answer(status, "application/problem+json", { type: "urn:keelhold:problem:x", status });
-const settled = answer(200, "application/json", { id: "7", status: "settled", amount: String(payment.amount) });
+const settled = answer(200, "application/json", { id: "7", status: "settled", position: "9", amount: String(payment.amount) });
 const unknown = answer(202, "application/json", { id: "7", status: "unknown" });
 const hangUp = (response) => response.destroy();
 
@@ -22,7 +22,7 @@ const pay = (gateway) => gateway.transfer("rent", payment, via);
 
 test("it retries the very same request until the outcome is final, and loses no digit", async () => {
   const [outcome, seen] = await against([hangUp, problem(503), answer(408, "text/html", ""), unknown, settled], pay);
-  assert.deepEqual(outcome, { id: 7n, status: "settled", amount: payment.amount });
+  assert.deepEqual(outcome, { id: 7n, status: "settled", position: 9n, amount: payment.amount });
   assert.deepEqual(seen, Array(5).fill('6 rent {"debit":"0","credit":"1","amount":"4611686018427387905"}'));
 });
 
@@ -46,7 +46,7 @@ test("the URL may have a path and end in a slash, and one that would be misread 
   const asked = [];
   globalThis.fetch = async (url) => {
     asked.push(String(url));
-    return new Response("{}", { headers: { "Content-Type": "application/json" } });
+    return new Response('{"balance":"0"}', { headers: { "Content-Type": "application/json" } });
   };
   for (const url of ["http://bank/pay/", new URL("http://bank")]) await new Gateway(url).balance(7n);
   globalThis.fetch = realFetch;
@@ -70,7 +70,8 @@ test("without a key, or with a book that is no number, nothing is sent", async (
 });
 
 test("with no book named, none is sent, and a batch may be atomic", async () => {
-  const [, seen] = await against([settled], (gateway) => gateway.batch("fees", [{ amount: 1n }], { atomic: true }));
+  const one = answer(200, "application/json", { transfers: [{ id: "7", status: "settled", position: "9" }] });
+  const [, seen] = await against([one], (gateway) => gateway.batch("fees", [{ amount: 1n }], { atomic: true }));
   assert.deepEqual(seen, ['undefined fees {"transfers":[{"amount":"1"}],"atomic":true}']);
 });
 
@@ -102,13 +103,26 @@ test("it goes past a dead and a silent gateway, and stays with the one that answ
   const serve = async ({ host }, signal) => {
     if (host === "silent") await once(signal, "abort");
     if (host !== "good") throw new Error("no answer");
-    return { status: "settled" };
+    return { id: "7", status: "settled", position: "9" };
   };
   const gateway = new Gateway(["http://dead", "http://silent", "http://good"], { attemptMs: 50 });
   const asked = await withFetch(serve, async () => {
     for (const _ of [1, 2]) assert.equal((await pay(gateway)).status, "settled");
   });
   assert.deepEqual(asked.map((url) => new URL(url).host), ["dead", "silent", "good", "good"]);
+});
+
+test("by default a silent connection to the only gateway is given up, and the request repeated", async () => {
+  const realTimeout = globalThis.setTimeout;
+  globalThis.setTimeout = (action, ms) => realTimeout(action, ms === 15_000 ? 1 : ms);
+  let attempts = 0;
+  const serve = async (_, signal) => {
+    if (++attempts > 1) return { id: "7", status: "settled", position: "9" };
+    await once(signal, "abort");
+    throw new Error("no answer");
+  };
+  await withFetch(serve, async () => assert.equal((await pay(new Gateway("http://bank"))).status, "settled"))
+    .finally(() => (globalThis.setTimeout = realTimeout));
 });
 
 test("a follower goes on from each cursor, and yields no empty page", async () => {
