@@ -18,10 +18,12 @@ Match compare(Wide amount, Wide sum, std::size_t terms) {
   return gap * 100 <= amount ? Match::within_a_hundredth : Match::within_a_tenth;
 }
 
-// Round amounts often add up to one another by chance.
-bool is_round(Amount amount) {
-  while (amount >= 10 && amount % 10 == 0) amount /= 10;
-  return amount < 100;
+// How far a sum may be from this amount, and yet be shown as it: less than its last digit that is not zero,
+// and at most 1%.
+Wide rounding_of(Wide amount) {
+  Wide unit = 1;
+  while (unit < amount && amount % (unit * 10) == 0) unit *= 10;
+  return std::min(unit - 1, amount / 100);
 }
 
 SumRow sum_row(const PayrollRow& row, Wide sum, std::string_view terms) {
@@ -43,54 +45,42 @@ std::optional<SumRow> find_total(std::span<const PayrollRow> rows) {
   return last;
 }
 
-// Where a group may begin: at the first row, or after one that may be a subtotal.
-struct GroupStart {
-  std::size_t index = 0;
-  // Sums over the rows before it.
+// Over the rows before some row.
+struct Sums {
   Wide amounts = 0;
   Wide accounts = 0;
-  Wide subtotals = 0;
-  std::optional<SumRow> suspect;  // one of those subtotals, which alone may be chance
 };
 
-// `row_at` gives the rows in an order that has each subtotal after its group.
+// Any row that adds up the two or more rows before it. `row_at` gives the rows in an order that has each
+// subtotal after its group.
 std::optional<SumRow> find_subtotal(std::size_t rows, const auto& row_at) {
-  std::vector<GroupStart> starts(1);
-  Wide amounts = 0;
-  Wide accounts = 0;
+  std::vector<Sums> before(1);
   for (std::size_t index = 0; index < rows; ++index) {
     const PayrollRow& row = row_at(index);
     const Wide amount = row.transfer.amount;
     const AccountId account = row.transfer.credit;
-    std::optional<GroupStart> next;
-    for (auto start =
-             std::ranges::lower_bound(starts, amounts - amount - (amount / 10), {}, &GroupStart::amounts);
-         start != starts.end() && start->amounts <= amounts - amount + (amount / 10); ++start) {
-      const std::size_t terms = index - start->index;
-      const Match match = compare(amount, amounts - start->amounts, terms);
-      if (match == Match::none) continue;
-      std::optional<SumRow> suspect = start->suspect;
-      // Two equal rows are more likely two payments than a group of one, unless there are larger groups.
-      if (terms > 1) {
-        if (suspect && match >= Match::within_a_hundredth) return suspect;
-        const auto [first, last] = std::minmax(row_at(start->index).number, row_at(index - 1).number);
-        suspect = sum_row(row, amounts - start->amounts, fmt::format("rows {} to {}", first, last));
-        if (account == accounts - start->accounts || account == terms) return suspect;
-        if (match == Match::but_for_last_digits && !is_round(row.transfer.amount)) return suspect;
+    const Sums all = before.back();
+    // The groups that begin here, and one row earlier, come nearest to its amount.
+    const auto nearest = static_cast<std::size_t>(
+        std::ranges::lower_bound(before, all.amounts - amount, {}, &Sums::amounts) - before.begin());
+    for (const std::size_t first : {nearest, std::max<std::size_t>(nearest, 1) - 1, std::size_t{0}}) {
+      const std::size_t terms = index - first;
+      const Wide sum = all.amounts - before[first].amounts;
+      const Match match = compare(amount, sum, terms);
+      // Two equal rows are two payments.
+      if (terms < 2 || match == Match::none) continue;
+      const bool is_shown_so =
+          match == Match::but_for_last_digits || std::max(amount - sum, sum - amount) <= rounding_of(amount);
+      // A rougher match takes a second sign, or a group at the file's edge, where it is seldom chance.
+      const bool accounts_agree = account == all.accounts - before[first].accounts || account == terms;
+      if (is_shown_so || accounts_agree || (first == 0 && match == Match::within_a_hundredth)) {
+        const auto [top, bottom] = std::minmax(row_at(first).number, row_at(index - 1).number);
+        return sum_row(row, sum, fmt::format("rows {} to {}", top, bottom));
       }
-      if (match >= Match::within_a_hundredth)
-        next = {index + 1, amounts + amount, accounts + account, start->subtotals + amount, suspect};
     }
-    if (next) starts.push_back(*next);
-    amounts += amount;
-    accounts += account;
+    before.push_back({all.amounts + amount, all.accounts + account});
   }
-  // It is no chance if the groups take up the whole file, but for a grand total.
-  const auto whole = std::ranges::find_if(starts, [&](const GroupStart& start) {
-    return start.suspect && start.index + 1 >= rows &&
-           (start.index == rows || compare(amounts - start.amounts, start.subtotals, rows) != Match::none);
-  });
-  return whole != starts.end() ? whole->suspect : std::nullopt;
+  return std::nullopt;
 }
 
 // Its formula may be stale, or leave rows out, so its amount need only reach that of a row beside it.

@@ -63,6 +63,8 @@ def test_a_payroll_is_checked_paid_mended_and_saved_again(new_cluster):
     assert "row 4 is the sum" in office.pay(summed, "--debit", 0, *name).get("error", "it was paid")
     rounded = summed.replace("Summe,3,350", ",3,351")
     assert "row 4 is nearly the sum" in office.pay(rounded, "--debit", 0, *name).get("error", "it was paid")
+    grouped = "Name,Credit,Amount\nAda,1,1000\nGrace,2,2000\nNord,7,3000\nAlan,5,400\n"
+    assert "row 4 is the sum of rows 2 to 3" in office.pay(grouped, "--debit", 0, *name).get("error", "it was paid")
     assert "error" not in office.pay(as_csv(rows[:2]), "--dry-run", "--expect-total", 246900)
     dry = office.pay(as_csv(rows), *name, "--dry-run")
     assert dry["total"] == {"count": 4, "sum": str(OPENING + 246908)} and [one["account"] for one in dry["short_accounts"]] == ["4"]
@@ -91,7 +93,7 @@ def test_a_payroll_is_checked_paid_mended_and_saved_again(new_cluster):
 def test_runs_that_are_killed_or_race_beside_a_dying_replica_pay_each_row_once(new_cluster):
     office = Office(new_cluster(shape=Shape(opening_balance=OPENING), segment_bits=12))
     rows = [(0, 1 + index % 7, 1 + index % 5000) for index in range(40_000)]
-    name = ["--name", f"{date.today()}-salaries"]
+    name = ["--name", f"{date.today()}-salaries", "--expect-count", len(rows)]
 
     def start(seed, **options):
         return office.start(as_csv(random.Random(seed).sample(rows, len(rows))), *name, **options)

@@ -45,6 +45,14 @@ TEST(SumRows, ARoundedSubtotalIsFoundByAnySecondSign) {
   EXPECT_EQ(sum_row_of("A,11,1001\nB,12,2004\nNord,98,3000\nC,13,701\nOst,99,701\nSumme,97,3700\n"), 4);
 }
 
+TEST(SumRows, ALoneRoundSubtotalNeedsNoSecondSign) {
+  EXPECT_EQ(sum_row_of("A,11,100\nB,12,200\nNord,13,300\nD,14,400\n"), 4);
+  EXPECT_EQ(sum_row_of("Z,10,770\nA,11,1000\nB,12,2000\nNord,99,3000\nD,14,9400\n"), 5) << "an inner group";
+  EXPECT_EQ(sum_row_of("Z,10,770\nA,11,1003\nB,12,2011\nNord,99,3000\nD,14,9400\n"), 5) << "rounded";
+  EXPECT_EQ(sum_row_of("Z,10,770\nNord,99,3000\nA,11,1000\nB,12,2000\nD,14,9400\n"), 3) << "above its group";
+  EXPECT_EQ(sum_row_of("Z,10,770\nA,11,1003\nB,12,2011\nC,99,3001\nD,14,9400\n"), std::nullopt);
+}
+
 TEST(SumRows, ASubtotalMayStandAboveItsGroup) {
   EXPECT_EQ(sum_row_of("Nord,98,3000\nA,11,1001\nB,12,2004\nOst,99,1800\nC,13,701\nD,14,1100\n"), 5);
 }
@@ -61,7 +69,6 @@ TEST(SumRows, OtherFilesHaveNone) {
   EXPECT_EQ(sum_row_of("A,1,1\nB,2,2\nC,3,4\n"), std::nullopt);
   EXPECT_EQ(sum_row_of("A,11,100\n"), std::nullopt);
   EXPECT_EQ(sum_row_of("A,11,100\nA,11,100\nA,11,100\nA,11,100\n"), std::nullopt);
-  EXPECT_EQ(sum_row_of("A,11,100\nB,12,200\nC,13,300\nD,14,400\n"), std::nullopt);
   // The first three add up to 2^64 + 1.
   EXPECT_EQ(
       sum_row_of("A,11,8000000000000000000\nB,12,7000000000000000000\nC,13,3446744073709551617\nD,14,1\n"),
