@@ -36,6 +36,8 @@ Expected<> pay(const char* genesis_file, const char* key_file, const char* idemp
   client.run_until(gateway, [&] { return answer.has_value(); });
   if (answer->status == PayStatus::other_contents || answer->status == PayStatus::discarded)
     return failure("that key stands for something else");
+  if (answer->status == PayStatus::other_form)
+    return failure("that key may have paid in another form, such as in quotation marks: give it in that form");
   if (answer->status != PayStatus::decided)
     return failure("the outcome is unknown: run this again, with the same key");
   fmt::print("transfer {}: {}\n", answer->result.id, to_string(answer->result.verdict));
@@ -43,8 +45,9 @@ Expected<> pay(const char* genesis_file, const char* key_file, const char* idemp
   std::optional<ReadReply<AccountReply>> account;
   gateway.balance(own_account, deadline, [&](auto read) { account = std::move(read); });
   client.run_until(gateway, [&] { return account.has_value(); });
-  if (!*account || (*account)->verdict != Verdict::ok) return failure("the balance could not be read");
+  if (!*account || (*account)->verdict != Verdict::ok) return failure("that verdict stands, but the balance could not be read");
   fmt::print("account {} holds {}\n", own_account, (*account)->balance);
+  if (answer->result.verdict != Verdict::ok) return failure("the transfer was declined");
   return {};
 }
 

@@ -1,5 +1,7 @@
 #include "audit/key_uses.hpp"
 
+#include "protocol/key_forms.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -11,7 +13,7 @@ auto rank_of(const KeyUses::Use& use) {
 }  // namespace
 
 Expected<> KeyUses::add(BookId book, const KeyDigest& key, Position position) {
-  uses.push_back({key, book, calls++, position});
+  uses.push_back({stem_of(key), book, calls++, position});
   return calls - compared < span ? Expected<>() : compare();
 }
 

@@ -45,6 +45,10 @@ std::string success_in_words(const CallOperation& operation, const FilledIn& fil
                     operation);
 }
 
+bool is_verdict(PayStatus status) {
+  return is_final(status) && status != PayStatus::other_form;
+}
+
 // One run of the command.
 class CallRun {
  public:
@@ -110,7 +114,7 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
   });
   client.run_until(gateway, [&] { return is_answered; });
 
-  if (is_final(answer.status) && (!given_key || is_noted)) forget_once_told();
+  if (is_verdict(answer.status) && (!given_key || is_noted)) forget_once_told();
   if (known_key && !given_key) return refuse_to_repeat(key, answer);
   const bool cancels = std::holds_alternative<CancelKey>(operation_);
   if (answer.status == (cancels ? PayStatus::discarded : PayStatus::decided)) return report(answer.result);
@@ -122,6 +126,11 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
     describe(key, "id_conflict");
     return failure("id {} belongs to another transfer; nothing moved", key);
   }
+  if (answer.status == PayStatus::other_form) {
+    describe(key, "unknown");
+    return failure(
+        "id {} was first sent in another case, or in quotation marks, and may have paid: repeat it in that form", key);
+  }
   if (answer.status == PayStatus::discarded) {
     describe(key, "discarded");
     return failure("id {} was cancelled: it moved nothing and never will", key);
@@ -132,7 +141,7 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
 Expected<> CallRun::refuse_to_repeat(const std::string& key, const PayAnswer& answer) {
   if (answer.status == PayStatus::decided)
     return report_earlier(std::to_string(answer.result.id), to_string(answer.result.verdict));
-  return report_earlier(key, is_final(answer.status) ? "discarded" : "unknown");
+  return report_earlier(key, is_verdict(answer.status) ? "discarded" : "unknown");
 }
 
 Expected<> CallRun::refuse_to_repeat_old_run(const OldRuns& runs) {

@@ -1,6 +1,7 @@
 #include "cli/old_runs.hpp"
 
 #include "gateway/old_entries.hpp"
+#include "protocol/key_forms.hpp"
 
 namespace keelhold::cli {
 
@@ -37,7 +38,10 @@ ReadReply<std::vector<JournalEntry>> OldRuns::untold(ActingGateway& acting, cons
 
 Expected<> OldRuns::check_is_new(std::string_view key) const {
   if (!outbox_ && old_.last_payment == 0) return {};
-  const auto found = outbox_.and_then([&](const OldOutbox& outbox) { return outbox.find(key); });
+  auto found = outbox_.and_then([&](const OldOutbox& outbox) { return outbox.find(key); });
+  for (const std::string& form : other_forms_of(key)) {
+    if (found && !*found) found = outbox_->find(form);
+  }
   if (!found)
     return failure("nothing was sent, since this id may have paid before: {}", found.error().message);
   if (!*found) return {};

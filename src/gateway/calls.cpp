@@ -83,6 +83,10 @@ HttpResponse response_to(const PendingCall& call, const PayAnswer& answer) {
           {problems::key_reused, "Use a new key for a new payment. This one stands for another request."});
     case PayStatus::already_decided:
       return refusal({problems::already_decided, "Repeat the original request to learn its verdict."});
+    case PayStatus::other_form:
+      return refusal({problems::bad_key,
+                      "This key was first sent in another form: with or without quotation marks, or as a UUID in "
+                      "another case. It may have paid, so repeat it in that form to learn its verdict."});
     case PayStatus::malformed:
       return refusal({problems::bad_field, "Send less in one request.", "#"});
     case PayStatus::not_ready:

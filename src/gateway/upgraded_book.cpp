@@ -1,6 +1,7 @@
 #include "gateway/upgraded_book.hpp"
 
 #include "gateway/old_entries.hpp"
+#include "protocol/key_forms.hpp"
 
 namespace keelhold {
 namespace {
@@ -58,13 +59,25 @@ void UpgradedBook::pay(PayRequest request, Time deadline, OnCallAnswer done) {
   outbox_.find(attempt->request.key, deadline,
                [this, attempt](const OrProblem<std::optional<OldKey>>& found) {
                  if (!found) return attempt->done(tl::unexpected(found.error()));
-                 if (!*found) return forward(attempt);
+                 if (!*found) return forward_unless_old(attempt, other_forms_of(attempt->request.key));
                  attempt->request.is_old_key = true;
                  fetch_old_entries(gateway_, book_, **found, old_book(), attempt->deadline,
                                    [this, attempt, key = **found](ReadReply<OldEntries> entries) {
                                      if (!entries) return attempt->done(PayAnswer{PayStatus::unknown});
                                      follow_rules(attempt, key, std::move(*entries));
                                    });
+               });
+}
+
+void UpgradedBook::forward_unless_old(const Shared& attempt, std::vector<std::string> forms) {
+  if (forms.empty()) return forward(attempt);
+  std::string form = std::move(forms.back());
+  forms.pop_back();
+  outbox_.find(std::move(form), attempt->deadline,
+               [this, attempt, forms = std::move(forms)](const OrProblem<std::optional<OldKey>>& found) {
+                 if (!found) return attempt->done(tl::unexpected(found.error()));
+                 if (*found) return attempt->done(PayAnswer{PayStatus::other_form});
+                 forward_unless_old(attempt, forms);
                });
 }
 

@@ -39,6 +39,7 @@ class UpgradedBook {
   OldBook old_book() const;
   void find_in_new_journal(std::string_view key, Time deadline, OnRead<RecordedCall> done);
 
+  void forward_unless_old(const Shared& attempt, std::vector<std::string> forms);
   void follow_rules(const Shared& attempt, const OldKey& key, OldEntries entries);
   void forward(const Shared& attempt);
   void send(const Attempt& attempt, PayRequest request, BookPayer::OnAnswer done);

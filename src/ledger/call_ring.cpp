@@ -1,5 +1,7 @@
 #include "ledger/call_ring.hpp"
 
+#include "protocol/key_forms.hpp"
+
 namespace keelhold {
 
 Expected<CallRing> CallRing::restore(u64 calls, UnreadPages& unread, const Shape& shape) {
@@ -19,7 +21,7 @@ Expected<CallRing> CallRing::restore(u64 calls, UnreadPages& unread, const Shape
 std::optional<u64> CallRing::slot_of(BookId book, const KeyDigest& key) const {
   return index_.find(hash_of(book, key), [&](u64 slot) {
     const CallRow row = rows_[slot];
-    return row.book == book && row.key == key;
+    return row.book == book && stem_of(row.key) == stem_of(key);
   });
 }
 
@@ -56,7 +58,7 @@ u32 CallRing::hash_of(BookId book, const KeyDigest& key) const {
     BookId book = 0;
     KeyDigest key{};
   };
-  return index_.hash_of(BookKey{book, key});
+  return index_.hash_of(BookKey{book, stem_of(key)});
 }
 
 void CallRing::index(u64 slot, const CallRow& row) {

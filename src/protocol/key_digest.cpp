@@ -1,5 +1,7 @@
 #include "protocol/key_digest.hpp"
 
+#include "protocol/key_forms.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -14,7 +16,12 @@ struct BookKey {
 }  // namespace
 
 KeyDigest key_digest(const Digest& ledger, BookId book, std::string_view key) {
-  return halves_of(digest_of(BookKey{ledger, book, std::string(key)})).first;
+  const BookKey bare{ledger, book, bare_key(key)};
+  KeyDigest digest = halves_of(digest_of(bare)).first;
+  if (bare.key == key) return digest;
+  const KeyDigest of_form = halves_of(digest_of(BookKey{ledger, book, std::string(key)})).first;
+  std::ranges::copy(std::span(of_form).last<key_form_bytes>(), digest.end() - key_form_bytes);
+  return digest;
 }
 
 }  // namespace keelhold

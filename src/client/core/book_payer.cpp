@@ -1,6 +1,7 @@
 #include "client/core/book_payer.hpp"
 
 #include "client/core/dated_key.hpp"
+#include "protocol/key_forms.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -62,7 +63,7 @@ void BookPayer::pay(PayRequest request, Time deadline, OnAnswer done) {
   key->attempts.push_back({number, call.atomic, std::move(call.operations), std::move(done),
                            deadlines_.add(deadline, [this, key, number] { expire(key, number); })});
   if (!is_new) return;
-  if (const auto date = date_of_key(request.key)) key->not_before = *date - max_key_lead;
+  if (const auto date = date_of_key(bare_key(request.key))) key->not_before = *date - max_key_lead;
   look_up(key);
 }
 
@@ -248,6 +249,7 @@ void BookPayer::fetch(const Key& key, TransferId id) {
   const std::size_t guess = key->attempts.front().operations.size();
   fetcher_.fetch(id, has_id(id + guess - 1) ? guess : 1, [this, key, id](std::optional<RecordedCall> call) {
     if (call && call->key == key->digest) return answer(key, *call, 0);
+    if (call && stem_of(call->key) == stem_of(key->digest)) return refuse(key, PayStatus::other_form);
     runtime_.warn("id {} of book {} does not have the key that led to it", id, options_.book);
     refuse(key, PayStatus::unknown);
   });

@@ -28,6 +28,7 @@ enum class PayStatus : u8 {
   discarded,        // the key was cancelled, by this request or an earlier one
   other_contents,   // the key stands for another call
   already_decided,  // the same, for a cancellation
+  other_form,       // the key was used in another form, as key_forms.hpp has them
   malformed,        // it fails is_well_formed(), or is too long for one command
 
   // None of these says that the key is unused. The caller repeats the request, here or at another gateway.

@@ -1,5 +1,7 @@
 #include "client/core/key_cache.hpp"
 
+#include "protocol/key_forms.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -24,7 +26,7 @@ std::size_t KeyTable::SeededHash::operator()(const KeyDigest& key) const {
 }
 
 void KeyTable::add(const CachedKey& record) {
-  if (!first_of_.try_emplace(record.key, records_.size()).second) repeats_.push_back(record);
+  if (!first_of_.try_emplace(stem_of(record.key), records_.size()).second) repeats_.push_back(record);
   records_.push_back(record);
 }
 
@@ -33,7 +35,7 @@ void KeyTable::find(KeySearch& search) const {
     for (const CachedKey& record : records_) search.offer(record);
     return;
   }
-  const auto first = first_of_.find(search.key);
+  const auto first = first_of_.find(stem_of(search.key));
   if (first == first_of_.end()) return;
   search.offer(records_[first->second]);
   for (const CachedKey& record : repeats_) search.offer(record);

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "protocol/key_forms.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -17,7 +19,7 @@ struct Trailer {
   Digest checksum{};
 };
 
-// Seven of the filter's bits. The keys of one page share their first bytes, so these come from the last.
+// Seven of the filter's bits. The keys of one page share their first bytes, so these come from the stem's last.
 template <std::size_t filter_bytes>
 std::array<std::size_t, 7> filter_bits(const KeyDigest& key, const std::array<u8, filter_bytes>& /*filter*/) {
   const auto words = std::bit_cast<std::array<u32, 4>>(key);
@@ -25,7 +27,7 @@ std::array<std::size_t, 7> filter_bits(const KeyDigest& key, const std::array<u8
   u32 next = words[2];
   for (std::size_t& bit : bits) {
     bit = (u64{next} * filter_bytes * 8) >> 32;
-    next += words[3];
+    next += words[1];
   }
   return bits;
 }
@@ -39,7 +41,7 @@ CachedKey CachedKey::of(const KeyDigest& key, TransferId id, Time time) {
 
 bool KeySearch::matches(const KeyDigest& other) const {
   return is_by_prefix ? std::equal(key.begin(), key.begin() + sizeof(KeyPrefix), other.begin())
-                      : key == other;
+                      : stem_of(key) == stem_of(other);
 }
 
 void KeySearch::offer(const CachedKey& record) {
@@ -215,7 +217,7 @@ Expected<> KeyFile::verify() const {
 }
 
 std::size_t KeyFile::first_page_for(const KeyDigest& key) const {
-  return static_cast<std::size_t>(std::ranges::lower_bound(index_, key, {}, &PageIndex::last) -
+  return static_cast<std::size_t>(std::ranges::lower_bound(index_, stem_of(key), {}, &PageIndex::last) -
                                   index_.begin());
 }
 
