@@ -14,7 +14,7 @@ std::size_t unsettled(const Books& books) {
 }
 
 // Answers once each of the books can pay any key.
-void check_books(const Exchange& exchange, std::span<const BookId> ids, Position position) {
+void check_books(const Exchange& exchange, std::vector<BookId> ids, Position position) {
   const Backend& backend = exchange.backend;
   if (ids.empty()) {
     JsonObject body = new_json_object();
@@ -24,20 +24,32 @@ void check_books(const Exchange& exchange, std::span<const BookId> ids, Position
     body.emplace("unsettled", unsettled(backend.books));
     return exchange.respond(json_response(body));
   }
-  backend.books.open(ids.front(), exchange.deadline, [=](const OrProblem<const Book*>& book) {
-    const auto go_on = [=](const OrProblem<>& usable) {
-      if (!usable) return exchange.respond(refusal(usable.error()));
-      if ((*book)->payer.is_warm() && !(*book)->payer.refusal())
-        return check_books(exchange, ids.subspan(1), position);
+  const BookId id = ids.back();
+  ids.pop_back();
+  backend.books.open(id, exchange.deadline, [=](const OrProblem<const Book*>& book) {
+    const auto conclude = [=](bool has_caught_up) {
+      if (has_caught_up && (*book)->payer.is_warm() && !(*book)->payer.refusal())
+        return check_books(exchange, ids, position);
       exchange.respond(
           refusal({problems::unavailable,
-                   fmt::format("Book {} is still being read. Until then, only a recent UUIDv7 may pay in it.",
-                               ids.front())}));
+                   fmt::format("Book {} is still being read. Until then, only a recent UUIDv7 may pay in it.", id)}));
+    };
+    const auto go_on = [=](const OrProblem<>& usable) {
+      if (!usable) return exchange.respond(refusal(usable.error()));
+      (*book)->payer.catch_up(exchange.deadline, conclude);
     };
     if (!book) return exchange.respond(refusal(book.error()));
     if (!(*book)->upgraded) return go_on({});
     (*book)->upgraded->check(exchange.deadline, go_on);
   });
+}
+
+// Those that were read at the start, and the default once a request has used it.
+std::vector<BookId> needed_books(const Books& books) {
+  std::vector<BookId> ids = books.warm();
+  const auto usual = books.default_book();
+  if (usual && books.opened().contains(*usual) && std::ranges::count(ids, *usual) == 0) ids.push_back(*usual);
+  return ids;
 }
 
 }  // namespace
@@ -56,7 +68,7 @@ void get_health(const HttpRequest& /*request*/, Exchange exchange) {
                        "Doors refuse payments: the cluster is overloaded, or its vaults are full. "
                        "Reads are answered, and waiting payments are sent again."}));
         }
-        check_books(exchange, backend.books.warm(), readings->position);
+        check_books(exchange, needed_books(backend.books), readings->position);
       });
 }
 

@@ -15,6 +15,8 @@ constexpr Duration refused_probe_interval = 1s;
 // Jobs run in parallel, and a page that is not in the system's cache takes about 0.1 ms.
 constexpr std::size_t look_ups_per_job = 32;
 constexpr Duration extra_reach_lifetime = 10min;
+// Longer than history_timeout, since giving up on reading on makes keys with no date read the book again.
+constexpr Duration reading_on_timeout = 10s;
 
 std::size_t call_bytes(const std::vector<CallOperation>& operations) {
   return encoded_size(Call{}) + encoded_size(operations);
@@ -31,8 +33,8 @@ BookPayer::CachedBook::CachedBook(Runtime& runtime, LedgerLink& link, Files* fil
     : cache(runtime, options.has_only_new_keys ? book.last_id : book.format1.last_id, book.last_id, time),
       reader(runtime, link, cache, options.book) {
   if (files == nullptr) return;
-  keeper = std::make_unique<KeyFileKeeper>(runtime, *files, link, cache, options.ledger, options.book,
-                                           options.files);
+  keeper = std::make_unique<KeyFileKeeper>(runtime, *files, link, cache,
+      KeyFileHeader{.ledger = options.ledger, .book = options.book, .cluster = options.cluster}, options.files);
 }
 
 BookPayer::BookPayer(Runtime& runtime, LedgerLink& link, Files* files, const PayerOptions& options)
@@ -76,6 +78,22 @@ void BookPayer::find(const KeyPrefix& prefix, Time deadline, OnRead<RecordedCall
   needs_probe_ = needs_poll_ = true;
 }
 
+void BookPayer::catch_up(Time deadline, std::function<void(bool)> done) {
+  std::erase_if(catch_ups_, [](const CatchUp& wanted) { return !wanted.waiter->is_waiting(); });
+  if (refusal_) return done(false);
+  catch_ups_.push_back({Waiter<bool>::make(deadlines_, deadline, false, std::move(done)), last_sent_ + 1});
+  needs_probe_ = needs_poll_ = true;
+}
+
+// False while it waits.
+bool BookPayer::try_catch_up(CatchUp& wanted) {
+  if (last_read_ < wanted.needs_answer) return false;
+  if (!wanted.needs_id) wanted.needs_id = book_->dropped_to;
+  cached_->reader.hurry_to(*wanted.needs_id);
+  if (cached_->cache.end() >= *wanted.needs_id) wanted.waiter->tell(true);
+  return !wanted.waiter->is_waiting();
+}
+
 Time BookPayer::poll() {
   needs_poll_ = false;
   const Time now = runtime_.now();
@@ -89,6 +107,9 @@ Time BookPayer::poll() {
       for (const Key& key : std::exchange(blocked_, {})) look_up(key);
       std::erase_if(searches_, [this](PrefixSearch& search) { return try_search(search); });
     }
+    for (CatchUp& wanted : std::exchange(catch_ups_, {})) {
+      if (!try_catch_up(wanted)) catch_ups_.push_back(std::move(wanted));
+    }
     while (!cold_.empty() && cache.reaches(since_of(*cold_.begin()->second))) {
       const Key key = std::move(cold_.extract(cold_.begin()).mapped());
       key->cold_since.reset();
@@ -97,6 +118,8 @@ Time BookPayer::poll() {
     search_files();
     wake.offer(keep_cache());
     wake.offer(cached_->reader.read_on(book_->last_id));
+    // No event follows if the cache has moved for a timeout.
+    if (cache.begin() != progress[0] || cache.end() != progress[1]) wake.offer(now + 1us);
   }
   fetcher_.poll();
   send_commands();
@@ -125,15 +148,48 @@ Time BookPayer::keep_cache() {
   Time wake = never;
   if (keeper) {
     wake = keeper->poll(cache_horizon());
-    if (keeper->is_loading()) return wake;
+    if (keeper->is_loading()) return std::min(wake, pass_missing_history(false));
   } else if (!is_awaited) {
     if (runtime_.now() >= needed_until_) needed_reach_ = {};
     cache.expire(std::min(wanted, clock() - needed_reach_));
     // No timer: a table that takes no more keys need not be sealed.
     cache.seal(std::numeric_limits<std::size_t>::max(), options_.reach);
   }
-  if (!cache.reaches(is_awaited ? cache_horizon() : wanted)) reader.read_back();
-  return wake;
+  const bool is_reading_back = !cache.reaches(is_awaited ? cache_horizon() : wanted);
+  if (is_reading_back) reader.read_back();
+  return std::min(wake, pass_missing_history(is_reading_back));
+}
+
+Time BookPayer::Standstill::end(bool is_waiting, TransferId id, Time due) {
+  if (at_ != id) due_ = due;
+  at_ = is_waiting ? std::optional(id) : std::nullopt;
+  return is_waiting ? due_ : never;
+}
+
+// The cache may start anywhere. So if some ids cannot be read, it moves to the side of them from which it can
+// pay. Before them it can pay any key, for as long as the ledger remembers theirs. After them it can pay keys
+// that are dated later.
+Time BookPayer::pass_missing_history(bool is_reading_back) {
+  if (options_.has_only_new_keys) return never;
+  auto& [cache, reader, keeper] = *cached_;
+  const Time now = runtime_.now();
+  const TransferId forgotten = std::max(book_->dropped_to, cache.floor());
+  const bool may_go_back = is_reading_back && !has_restarted_cache_ && forgotten < cache.begin();
+  const Time go_back = reading_back_.end(may_go_back, cache.begin(), now + history_timeout);
+  const Time go_on = reading_on_.end(cache.end() < forgotten, cache.end(), now + reading_on_timeout);
+  if (now < std::min(go_back, go_on)) return std::min(go_back, go_on);
+  if (now >= go_on) {
+    runtime_.warn("book {} cannot be read after id {}: until it can, only a later UUIDv7 pays in it", options_.book, cache.end());
+    cache.restart(book_->last_id, ledger_time_);
+  } else if (forgotten == cache.floor()) {
+    cache.restart(forgotten, {});
+  } else {
+    cache.restart(keeper ? keeper->end_of_file_with(forgotten, cache.begin()) : forgotten,
+                  cache.parts().front().span.before);
+  }
+  reader.restart();
+  has_restarted_cache_ = true;
+  return never;
 }
 
 // A key that nobody waits for any more is given up at its next step.

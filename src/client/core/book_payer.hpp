@@ -71,6 +71,7 @@ struct PayerOptions {
   // Of waiting requests; about 40 MB. It also bounds the keys that are being worked on.
   std::size_t max_operations = 262'144;
   KeyFileRules files;
+  Digest cluster{};  // Cluster::id()
 };
 
 // Pays each key of one book once, beside any number of other payers, with many calls in flight. It keeps
@@ -95,6 +96,9 @@ class BookPayer {
   // this was called. With `keeps_whole_book`, none has expired. `done` runs once, perhaps before this
   // returns.
   void find(const KeyPrefix& prefix, Time deadline, OnRead<RecordedCall> done);
+  // Tells true once the cache has all ids whose keys the ledger had forgotten when this was called. Without
+  // those, nothing can be paid. `done` runs once.
+  void catch_up(Time deadline, std::function<void(bool)> done);
   // Why every request would be refused now. Until the cluster has first answered, it is `not_ready`: a
   // request that waited for that might have come during a revocation.
   std::optional<PayStatus> refusal() const { return refusal_; }
@@ -162,6 +166,24 @@ class BookPayer {
     bool needs_warm_cache = false;  // a cold one did not have it
   };
 
+  // One call of catch_up().
+  struct CatchUp {
+    std::shared_ptr<Waiter<bool>> waiter;
+    u64 needs_answer = 0;
+    std::optional<TransferId> needs_id;
+  };
+
+  // Times how long one end of the cache has waited for the journal without moving.
+  class Standstill {
+   public:
+    // When its wait at `id` times out, or never. A wait that begins now does so at `due`.
+    Time end(bool is_waiting, TransferId id, Time due);
+
+   private:
+    std::optional<TransferId> at_;
+    Time due_;
+  };
+
   struct CachedBook {
     CachedBook(Runtime& runtime, LedgerLink& link, Files* files, const PayerOptions& options,
                const BookReading& book, Time time);
@@ -180,6 +202,8 @@ class BookPayer {
 
   Time since_of(const PendingKey& key) const;
   Time keep_cache();
+  Time pass_missing_history(bool is_reading_back);
+  bool try_catch_up(CatchUp& wanted);
 
   bool is_wanted(const Key& key);
   void look_up(const Key& key);
@@ -230,6 +254,10 @@ class BookPayer {
   Duration needed_reach_{};
   Time needed_until_;
   bool needs_poll_ = true;
+  std::vector<CatchUp> catch_ups_;
+  Standstill reading_on_;
+  Standstill reading_back_;
+  bool has_restarted_cache_ = false;
 
   u64 last_sent_ = 0;
   u64 last_answered_ = 0;

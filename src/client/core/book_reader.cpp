@@ -47,8 +47,8 @@ Time BookReader::read_on(TransferId last_id) {
     const TransferId after = asked_to_;
     asked_to_ += page_size(std::max(wanted_, last_id) - after);
     ++pages_on_;
-    fetch(after, asked_to_, [this](const Runs& runs) {
-      --pages_on_;
+    fetch(after, asked_to_, [this, restarts = restarts_](const Runs& runs) {
+      if (restarts == restarts_) --pages_on_;
       for (const BookRun& run : runs) cache_.append(run);
     });
   }
@@ -74,6 +74,12 @@ void BookReader::read_back() {
       back->begin = cache_.begin();
     });
   }
+}
+
+void BookReader::restart() {
+  ++restarts_;
+  pages_on_ = 0;
+  back_.reset();
 }
 
 // All of the ids (after, last].

@@ -23,6 +23,8 @@ class BookReader {
   Time read_on(TransferId last_id);
   // Takes the cache's beginning further back. It must be above its floor.
   void read_back();
+  // For a cache that has restarted. Pages that are on their way, and may never come, hold up no others.
+  void restart();
 
  private:
   using Runs = std::vector<BookRun>;
@@ -34,7 +36,8 @@ class BookReader {
   KeyCache& cache_;
   BookId book_;
 
-  std::size_t pages_on_ = 0;  // in flight
+  u64 restarts_ = 0;
+  std::size_t pages_on_ = 0;  // in flight, and asked for since the last of those
   TransferId asked_to_ = 0;
   TransferId wanted_ = 0;
   // Results that are on their way may still bring the ids up to this one. It is wanted from `gap_due_` on.

@@ -25,6 +25,7 @@ Gateway::~Gateway() = default;
 BookPayer& Gateway::open_book(PayerOptions options, Files* files) {
   KEELHOLD_ASSERT(payer(options.book) == nullptr);
   options.ledger = cluster_.ledger_id();
+  options.cluster = cluster_.id();
   return *payers_.emplace_back(options.book, std::make_unique<BookPayer>(runtime_, link_, files, options))
               .second;
 }

@@ -117,6 +117,11 @@ void KeyCache::prepend(const KeyFile::Shared& file) {
   if (extends_back(file->header().span.after, file->header().span.last)) push_front(part_of(file));
 }
 
+void KeyCache::restart(TransferId id, Time time) {
+  parts_ = {new_table(id, time)};
+  ahead_.clear();
+}
+
 void KeyCache::expire(Time horizon) {
   while (parts_.size() > 1 && parts_[1].span.before < horizon) parts_.pop_front();
 }

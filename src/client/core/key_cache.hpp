@@ -83,6 +83,8 @@ class KeyCache {
   void prepend(std::span<const BookRun> runs);
   void prepend(const KeyFile::Shared& file);
 
+  // Forgets everything, and starts empty at `id`. Every call up to that one had executed by `time`.
+  void restart(TransferId id, Time time);
   // Forgets the parts that it does not need in order to reach `horizon`.
   void expire(Time horizon);
   // Forgets a file that has failed, and all that is older.

@@ -62,6 +62,10 @@ struct KeyFileHeader {
   BookId book = 0;
   KeySpan span;
   Digest journal{};  // a hash of the whole journal, up to the entry that has the id `span.last`
+  Digest cluster{};  // under which it was written. Only a recovery, which founds another, can lose entries
+
+  // It was written without waiting for that hash.
+  bool is_draft() const { return journal == Digest{}; }
 };
 
 // Any thread may use one. What returns an Expected blocks.

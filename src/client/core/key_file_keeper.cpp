@@ -13,6 +13,8 @@ constexpr Duration max_file_period = std::chrono::days{4};
 constexpr std::size_t max_uneven_parts = 24;
 constexpr Duration tidy_interval = 10min;
 constexpr Duration write_backoff = 10s;
+// A draft rewrites its whole table, which takes up to 10 ms.
+constexpr Duration draft_interval = 1s;
 
 // The first entry of a page, and the roots of the whole subtrees before it. Those do not depend on the size
 // of the tree.
@@ -51,15 +53,23 @@ bool KeyFileKeeper::Listed::supersedes(const Listed& other) const {
 }
 
 KeyFileKeeper::KeyFileKeeper(Runtime& runtime, Files& files, LedgerLink& link, KeyCache& cache,
-                             const Digest& ledger, BookId book, const KeyFileRules& rules)
+                             const KeyFileHeader& owner, const KeyFileRules& rules)
     : runtime_(runtime),
       files_(files),
       link_(link),
       cache_(cache),
-      ledger_(ledger),
-      book_(book),
+      owner_(owner),
       rules_(rules),
-      prefix_(fmt::format("keys-{}-{}-", to_hex(ByteView(ledger).first(8)), book)) {}
+      prefix_(fmt::format("keys-{}-{}-", to_hex(ByteView(owner.ledger).first(8)), owner.book)) {}
+
+TransferId KeyFileKeeper::end_of_file_with(TransferId id, TransferId limit) const {
+  TransferId end = id;
+  for (const Listed& listed : listed_) {
+    if (listed.after < id && listed.last <= limit && !rejected_.contains(listed.name))
+      end = std::max(end, listed.last);
+  }
+  return end;
+}
 
 void KeyFileKeeper::reject(const KeyFile::Shared& file, const Error& error) {
   cache_.drop(file);
@@ -69,27 +79,34 @@ void KeyFileKeeper::reject(const KeyFile::Shared& file, const Error& error) {
 Time KeyFileKeeper::poll(Time horizon) {
   const Time now = runtime_.now();
   WakeTime wake(now);
+  wake.offer(load_without_proof());
   cache_.expire(horizon);
   wake.offer(cache_.seal(rules_.max_table_keys, rules_.max_table_age));
   const bool is_warm = cache_.reaches(horizon);
   if (!is_tidying_ && now >= next_tidy_) tidy(is_warm ? cache_.begin() : 0);
   if (!is_loading_ && !is_warm) load();
+  if (now >= next_draft_) save_draft();
   if (!is_saving_ && now >= next_write_) save();
   if (!is_merging_ && now >= next_write_) merge();
   wake.offer(next_tidy_);
   wake.offer(next_write_);
+  wake.offer(next_draft_);
   return wake.earliest();
+}
+
+KeyFileHeader KeyFileKeeper::header_for(const KeySpan& span, const Digest& journal) const {
+  return {owner_.ledger, owner_.book, span, journal, owner_.cluster};
 }
 
 std::string KeyFileKeeper::new_name(const KeySpan& span) {
   return fmt::format("{}{}-{}-{:016x}", prefix_, span.after, span.last, runtime_.random());
 }
 
-void KeyFileKeeper::hash_journal(TransferId id, std::function<void(const Digest&)> done) {
-  link_.fetch({book_, id - 1}, 1, [done = std::move(done)](const EntryPage& page) {
+void KeyFileKeeper::hash_journal(TransferId id, std::function<void(const Digest&, Time)> done) {
+  link_.fetch({owner_.book, id - 1}, 1, [done = std::move(done)](const EntryPage& page) {
     const PageEntry& entry = page.entries.front();
     const auto earlier = page.proof.begin() + std::popcount(entry.position);
-    done(digest_of(JournalPrefix{{page.proof.begin(), earlier}, view_leaf(entry.view)}));
+    done(digest_of(JournalPrefix{{page.proof.begin(), earlier}, view_leaf(entry.view)}), entry.view.head.time);
   });
 }
 
@@ -150,20 +167,37 @@ void KeyFileKeeper::load() {
 
 void KeyFileKeeper::on_opened(const Listed& listed, const Expected<KeyFile::Shared>& file) {
   const auto is_as_named = [&](const KeyFileHeader& header) {
-    return header.ledger == ledger_ && header.book == book_ && header.span.after == listed.after &&
+    return header.ledger == owner_.ledger && header.book == owner_.book && header.span.after == listed.after &&
            header.span.last == listed.last;
   };
   if (!file || !is_as_named((*file)->header())) {
     is_loading_ = false;
     return reject(listed.name, file ? Error{listed.name + " is not what its name says"} : file.error());
   }
-  hash_journal(listed.last, [this, opened = *file](const Digest& journal) {
-    is_loading_ = false;
-    if (journal != opened->header().journal) {
-      return reject(opened->name(), Error{opened->name() + " has entries that the journal has lost"});
+  unproved_ = *file;
+  const bool is_of_this_cluster = unproved_->header().cluster == owner_.cluster;
+  // One proof that does not come is enough to wait for.
+  if (proof_due_ && is_of_this_cluster) return;
+  proof_due_ = runtime_.now() + history_timeout;
+  hash_journal(listed.last, [this, opened = *file, is_of_this_cluster](const Digest& journal, Time of_entry) {
+    proof_due_.reset();
+    // A file that has not asked for its proof is then loaded anew.
+    if (std::exchange(unproved_, nullptr)) is_loading_ = false;
+    const KeyFileHeader& header = opened->header();
+    if (header.is_draft() ? !is_of_this_cluster || of_entry != header.span.newest : journal != header.journal) {
+      return reject(opened, Error{opened->name() + " may have entries that the journal has lost"});
     }
     cache_.prepend(opened);
   });
+}
+
+// Returns when to call it again.
+Time KeyFileKeeper::load_without_proof() {
+  if (!unproved_ || unproved_->header().cluster != owner_.cluster) return never;
+  if (runtime_.now() < proof_due_.value()) return *proof_due_;
+  cache_.prepend(std::exchange(unproved_, nullptr));
+  is_loading_ = false;
+  return never;
 }
 
 void KeyFileKeeper::save() {
@@ -171,8 +205,8 @@ void KeyFileKeeper::save() {
       std::ranges::find_if(cache_.parts(), [](const KeyPart& one) { return one.table && one.is_sealed; });
   if (part == cache_.parts().end()) return;
   is_saving_ = true;
-  hash_journal(part->span.last, [this, span = part->span, table = part->table](const Digest& journal) {
-    const KeyFileHeader header{ledger_, book_, span, journal};
+  hash_journal(part->span.last, [this, span = part->span, table = part->table](const Digest& journal, Time /*of_entry*/) {
+    const KeyFileHeader header = header_for(span, journal);
     const std::string name = new_name(span);
     runtime_.run(
         Queue::bulk_write,
@@ -182,8 +216,34 @@ void KeyFileKeeper::save() {
         [this, name, table](const Expected<KeyFile::Shared>& file) {
           is_saving_ = false;
           if (file) cache_.replace(table, *file);
+          if (file && drafts_.contains(table)) to_remove_.push_back(drafts_.extract(table).mapped().name);
           after_writing(file, name);
         });
+  });
+}
+
+void KeyFileKeeper::save_draft() {
+  const auto& parts = cache_.parts();
+  std::erase_if(drafts_, [&](const auto& draft) { return std::ranges::count(parts, draft.first, &KeyPart::table) == 0; });
+  const auto part = std::ranges::find_if(parts.rbegin(), parts.rend(), [&](const KeyPart& one) {
+    if (!one.table || one.span.after == one.span.last) return false;
+    const auto draft = drafts_.find(one.table);
+    return draft == drafts_.end() || draft->second.after != one.span.after || draft->second.last != one.span.last;
+  });
+  if (part == parts.rend()) return;
+  const std::string name = new_name(part->span);
+  const Listed previous = std::exchange(drafts_[part->table], {name, part->span.after, part->span.last});
+  next_draft_ = never;
+  auto work = [&files = files_, name, previous, header = header_for(part->span, {}), records = part->table->records()] {
+    const bool is_written = KeyFile::write(files, name, header, records).has_value();
+    if (!is_written) std::ignore = files.remove(name + std::string(partial_suffix));
+    if (is_written && !previous.name.empty()) std::ignore = files.remove(previous.name);
+    return is_written;
+  };
+  // A disk that keeps failing is reported by save().
+  runtime_.run(Queue::bulk_write, std::move(work), [this, previous, table = part->table](bool is_written) {
+    if (!is_written) drafts_[table] = previous;
+    next_draft_ = runtime_.now() + (is_written ? draft_interval : write_backoff);
   });
 }
 
@@ -195,6 +255,8 @@ void KeyFileKeeper::merge() {
     const KeyPart& first = parts[index - 1];
     const KeyPart& second = parts[index];
     if (!first.file || !second.file || second.span.newest - first.span.before > max_file_period) continue;
+    // The merged file would be a draft too, and be lost to a recovery.
+    if (second.file->header().is_draft()) continue;
     const auto [small, large] = std::minmax({first.file->size(), second.file->size()});
     if (large > 2 * small + 1 && parts.size() <= max_uneven_parts) continue;
     if (older && older->size() + newer->size() <= small + large) continue;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "client/core/key_cache.hpp"
@@ -7,28 +8,39 @@
 
 namespace keelhold {
 
+// A page of the journal that has not come in this time may be lost, or in vaults that are down. Nothing is
+// safe because of this timeout: it only chooses between ways that are safe.
+inline constexpr Duration history_timeout = 3s;
+
 struct KeyFileRules {
   // A table of this many takes about 5 MB, and 10 ms to save.
   std::size_t max_table_keys = 65'536;
-  // After a restart, this much of the book is read again.
+  // Each file costs a page of the journal, and merges.
   Duration max_table_age = 1min;
 };
 
 // Saves a KeyCache's tables, merges its files, loads those that it finds, and removes those that nobody
 // needs.
 //
-// Nothing in the directory is trusted to be there, whole or recent. A file is loaded only after a proof that
-// the cluster's journal begins with the one from which it was made, so it may outlive a recovery. Any number
-// of processes and books may share the directory: no name is used twice, and a removed file stays readable.
+// Nothing in the directory is trusted to be there, whole or recent. A file is loaded after a proof that the
+// cluster's journal begins with the one from which it was made, so it may outlive a recovery. One that was
+// written under this very cluster does not wait long for that proof. Any number of processes and books may
+// share the directory: no name is used twice, and a removed file stays readable.
+//
+// A table that is not saved yet has a draft on disk, so that a process that is killed needs no history for
+// the keys that it knew.
 class KeyFileKeeper {
  public:
-  KeyFileKeeper(Runtime& runtime, Files& files, LedgerLink& link, KeyCache& cache, const Digest& ledger,
-                BookId book, const KeyFileRules& rules);
+  // `owner` has the ledger, the book and the cluster.
+  KeyFileKeeper(Runtime& runtime, Files& files, LedgerLink& link, KeyCache& cache, const KeyFileHeader& owner,
+                const KeyFileRules& rules);
   KeyFileKeeper(const KeyFileKeeper&) = delete;
   KeyFileKeeper& operator=(const KeyFileKeeper&) = delete;
 
   // A file may be about to extend the cache, so reading back from the journal should wait.
   bool is_loading() const { return is_loading_ || !has_listed_; }
+  // The last id of a file that has `id`, up to `limit`. With no such file, `id` itself.
+  TransferId end_of_file_with(TransferId id, TransferId limit) const;
   // Takes a file that has failed out of the cache, which must then read its ids again.
   void reject(const KeyFile::Shared& file, const Error& error);
   // Keys from before `horizon` have expired.
@@ -44,13 +56,16 @@ class KeyFileKeeper {
     bool supersedes(const Listed& other) const;
   };
 
+  KeyFileHeader header_for(const KeySpan& span, const Digest& journal) const;
   std::string new_name(const KeySpan& span);
-  void hash_journal(TransferId id, std::function<void(const Digest&)> done);
+  void hash_journal(TransferId id, std::function<void(const Digest& journal, Time of_entry)> done);
   void reject(const std::string& name, const Error& error);
   void tidy(TransferId expired_to);
   void load();
   void on_opened(const Listed& listed, const Expected<KeyFile::Shared>& file);
+  Time load_without_proof();
   void save();
+  void save_draft();
   void merge();
   void after_writing(const Expected<KeyFile::Shared>& written, const std::string& name);
 
@@ -58,13 +73,15 @@ class KeyFileKeeper {
   Files& files_;
   LedgerLink& link_;
   KeyCache& cache_;
-  Digest ledger_;
-  BookId book_;
+  KeyFileHeader owner_;
   KeyFileRules rules_;
   std::string prefix_;
   std::vector<Listed> listed_;
   std::set<std::string> rejected_;      // never loaded again by this process
   std::vector<std::string> to_remove_;  // by the next tidy()
+  KeyFile::Shared unproved_;            // it is being loaded, and waits for its proof
+  std::optional<Time> proof_due_;       // until a proof comes
+  std::map<std::shared_ptr<KeyTable>, Listed> drafts_;
   bool has_listed_ = false;
   bool is_tidying_ = false;
   bool is_loading_ = false;
@@ -72,6 +89,7 @@ class KeyFileKeeper {
   bool is_merging_ = false;
   Time next_tidy_;
   Time next_write_;
+  Time next_draft_;
 };
 
 }  // namespace keelhold

@@ -141,7 +141,7 @@ void PayerProcess::send(u64 admissions, const CommandBody& body, OnResult done, 
 void PayerProcess::fetch(const BookAfter& start, u16 count, OnPage done) {
   KEELHOLD_ASSERT(count >= 1 && count <= PageQuery::max_entries);
   runtime.post(delay(), [this, start, count, done = std::move(done)] {
-    if (withholds_pages) return fetch(start, count, done);
+    if (withholds_pages || (lost_id > start.id && lost_id <= start.id + count)) return fetch(start, count, done);
     Random& random = world_.scheduler.random();
     const bool is_short = random.percent(world_.doors.short_page_percent);
     const EntryPage page = world_.page(start, is_short ? static_cast<u16>(random.between(1, count)) : count);

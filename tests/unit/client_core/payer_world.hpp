@@ -89,6 +89,7 @@ class PayerProcess final : public LedgerLink {
   BookPayer payer;
   Time cut_off_until;
   bool withholds_pages = false;
+  TransferId lost_id = 0;  // no page that has it comes
   std::size_t max_in_flight = 8;
   u64 commands = 0;  // with calls
   u64 pages = 0;
