@@ -17,7 +17,10 @@ struct Reading {
 };
 
 void on_cell(void* text, std::size_t size, void* context) {
-  static_cast<Reading*>(context)->row.cells.emplace_back(trimmed({static_cast<const char*>(text), size}));
+  CsvRow& row = static_cast<Reading*>(context)->row;
+  const std::string_view cell(static_cast<const char*>(text), size);
+  if (cell.find_first_of("\r\n") != std::string_view::npos) row.of_several_lines.push_back(row.cells.size());
+  row.cells.emplace_back(trimmed(cell));
 }
 
 // `end` is the character that ended the row, or -1 for the file's end.
@@ -27,6 +30,7 @@ void on_row(int end, void* context) {
   row.has_line_end = end != -1;
   if (std::ranges::any_of(row.cells, [](const std::string& cell) { return !cell.empty(); })) take(row);
   row.cells.clear();
+  row.of_several_lines.clear();
   ++row.number;
 }
 

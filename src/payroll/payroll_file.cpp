@@ -1,5 +1,8 @@
 #include "payroll/payroll_file.hpp"
 
+#include <set>
+#include <utility>
+
 #include "client/text_forms.hpp"
 #include "payroll/csv_rows.hpp"
 
@@ -107,6 +110,11 @@ class RowReader {
     }
     if (row_.cells.size() < width && !row_.has_line_end)
       return failure("the file ends within it, and may have been cut short");
+    for (const std::size_t column : row_.of_several_lines) {
+      if (std::cmp_less(std::ranges::count(row_.cells[column], header_.separator) + 1, row_.cells.size())) continue;
+      return failure("{} may be further rows, between two stray quotation marks or ditto marks: remove those, or the cell's line breaks",
+                     in_quotes(row_.cells[column]));
+    }
     // A text such as "Invoice total" is no label.
     const auto is_label = [&](const std::string& text) {
       return is_label_of_sum(text) && (text != cell(remittance) || text.find(' ') == std::string::npos ||
@@ -133,6 +141,16 @@ class RowReader {
 
   // Even if it is a bad one.
   bool looks_like_payment() const { return parse_whole_number(cell(credit)) && !cell(amount).empty(); }
+
+  // Its amount and the next cell, if they could be one number that a comma has cut in two.
+  std::optional<std::string> split_amount() const {
+    const std::size_t next = header_.columns.find(amount)->second + 1;
+    if (header_.separator != ',' || next >= row_.cells.size() || row_.cells[next].empty()) return std::nullopt;
+    const std::string& rest = row_.cells[next];
+    std::string joined = fmt::format("{},{}", cell(amount), rest);
+    const bool is_group = rest.size() <= 3 && parse_whole_number(rest);
+    return is_group || layout_.amounts.parse(joined) ? std::optional(std::move(joined)) : std::nullopt;
+  }
 
   // For a row that is not bad.
   bool has_only_figures() const {
@@ -199,6 +217,10 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
   for (const std::string& heading : unused) {
     if (!heading.empty()) file.ignored_columns.push_back(heading.substr(0, max_quoted_bytes));
   }
+  // A split amount gives its row a cell too many, unless the header has one to spare.
+  std::vector<std::pair<std::size_t, std::string>> split_amounts;
+  bool has_spare_cell = header->row.cells.back().empty();
+  std::set<std::size_t> unheaded;
   const auto add = [&](const CsvRow& row) {
     if (row.cells == header->row.cells) return;
     RowReader reader(*header, layout, row);
@@ -211,10 +233,20 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
     if (transfer && transfer->debit == transfer->credit)
       transfer = failure("account {} would pay itself", transfer->debit);
     if (!transfer) return file.bad_rows.push_back({row.number, std::move(transfer.error().message)});
+    has_spare_cell = has_spare_cell || row.cells.size() < header->row.cells.size();
+    if (auto joined = reader.split_amount()) split_amounts.emplace_back(row.number, std::move(*joined));
+    for (std::size_t column = 0; column < row.cells.size(); ++column) {
+      if (header->row.cells[column].empty() && !row.cells[column].empty()) unheaded.insert(column);
+    }
     if (!file.ignored_columns.empty() && reader.has_only_figures()) file.nameless.push_back(file.rows.size());
     file.rows.push_back({row.number, std::move(*transfer)});
   };
   KEELHOLD_TRY(read_csv(text, header->separator, add));
+  for (const std::size_t column : unheaded) file.ignored_columns.push_back(fmt::format("column {}", column + 1));
+  if (!has_spare_cell) return file;
+  for (const auto& [number, joined] : split_amounts) {
+    file.bad_rows.push_back({number, fmt::format("{} may be one amount: put it in quotation marks, or give every row a cell for each heading, and every column a heading", in_quotes(joined))});
+  }
   return file;
 }
 

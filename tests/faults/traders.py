@@ -109,7 +109,8 @@ class Employer:
 
     def attempt(self, name, seconds):
         command = ["timeout", "-sKILL", seconds, "keelhold", "pay-file", "--dir", self.home, "--gateway", self.book,
-                   "--key", self.home / "key", "--name", name, "--debit", self.account, "--timeout", 5, self.home / "payroll.csv"]
+                   "--key", self.home / "key", "--name", name, "--debit", self.account, "--timeout", 5,
+                   "--expect-count", self.ROWS, self.home / "payroll.csv"]
         with open(self.home / "log", "a") as log:
             runs = [subprocess.Popen(list(map(str, command)), stdout=log, stderr=log) for _ in range(self.chance.choice([1, 2]))]
         codes = [one.wait() for one in runs]

@@ -1,0 +1,31 @@
+#include <gtest/gtest.h>
+
+#include "payroll/payroll_file.hpp"
+
+namespace keelhold {
+namespace {
+
+PayrollFile typed(std::string_view text) {
+  PayrollLayout layout{.debit = 0};
+  layout.amounts = AmountFormat::like("1,234.56").value();
+  return read_payroll(text, layout).value();
+}
+
+TEST(TypedRows, DittoMarksSwallowNoRow) {
+  EXPECT_EQ(typed("name,credit,amount,remittance\nA,1,10,May\nB,2,25,\"\nC,3,70,\"\n").bad_rows.size(), 1U);
+  EXPECT_EQ(typed("credit,amount,branch,name\n1,10,Nord,A\n2,25,\",B\n3,70,\",C\n").bad_rows.size(), 1U);
+  EXPECT_TRUE(typed("name,credit,amount,address\nA,1,10,\"1 High St,\nLeeds\"\n").bad_rows.empty());
+}
+
+TEST(TypedRows, AnAmountIsNotCutAtItsComma) {
+  EXPECT_EQ(typed("name,credit,amount,remittance\nA,1,900.00\nB,3,4,250.75\n").bad_rows.size(), 1U);
+  EXPECT_EQ(typed("name,credit,amount,\nA,1,900.00,\nB,3,4,250.75\n").bad_rows.size(), 1U);
+  EXPECT_TRUE(typed("name,credit,amount,branch\nA,1,900,100\nB,3,4,250\n").bad_rows.empty());
+}
+
+TEST(TypedRows, AColumnWithoutAHeadingIsNamedAsLeftOut) {
+  EXPECT_EQ(typed(",credit,amount,\n0,1,900,\n").ignored_columns, std::vector<std::string>{"column 1"});
+}
+
+}  // namespace
+}  // namespace keelhold
