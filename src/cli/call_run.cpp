@@ -3,6 +3,7 @@
 #include "base/overloaded.hpp"
 #include "cli/entry_words.hpp"
 #include "cli/old_runs.hpp"
+#include "cli/told_ids.hpp"
 #include "client/untold_transfer.hpp"
 #include "gateway/clearing_reads.hpp"
 #include "gateway/entry_json.hpp"
@@ -43,10 +44,6 @@ std::string success_in_words(const CallOperation& operation, const FilledIn& fil
                         },
                     },
                     operation);
-}
-
-bool is_verdict(PayStatus status) {
-  return is_final(status) && status != PayStatus::other_form;
 }
 
 // One run of the command.
@@ -114,7 +111,8 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
   });
   client.run_until(gateway, [&] { return is_answered; });
 
-  if (is_verdict(answer.status) && (!given_key || is_noted)) forget_once_told();
+  const bool is_verdict = is_final(answer.status) && answer.status != PayStatus::other_form;
+  if (is_verdict && (!given_key || is_noted)) forget_once_told();
   if (known_key && !given_key) return refuse_to_repeat(key, answer);
   const bool cancels = std::holds_alternative<CancelKey>(operation_);
   if (answer.status == (cancels ? PayStatus::discarded : PayStatus::decided)) return report(answer.result);
@@ -124,7 +122,7 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
   }
   if (answer.status == PayStatus::other_contents) {
     describe(key, "id_conflict");
-    return failure("id {} belongs to another transfer; nothing moved", key);
+    return failure("id {} belongs to another transfer, which may have paid; this run moved nothing", key);
   }
   if (answer.status == PayStatus::other_form) {
     describe(key, "unknown");
@@ -141,7 +139,8 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
 Expected<> CallRun::refuse_to_repeat(const std::string& key, const PayAnswer& answer) {
   if (answer.status == PayStatus::decided)
     return report_earlier(std::to_string(answer.result.id), to_string(answer.result.verdict));
-  return report_earlier(key, is_verdict(answer.status) ? "discarded" : "unknown");
+  if (answer.status == PayStatus::other_contents) return report_earlier(key, "id_conflict");
+  return report_earlier(key, answer.status == PayStatus::discarded ? "discarded" : "unknown");
 }
 
 Expected<> CallRun::refuse_to_repeat_old_run(const OldRuns& runs) {
@@ -163,6 +162,8 @@ Expected<> CallRun::refuse_to_repeat_old_run(const OldRuns& runs) {
 Expected<> CallRun::report_earlier(const std::string& name, std::string_view outcome) {
   std::string_view advice = "It moved nothing, so you may run this again";
   if (outcome == "ok") advice = "Run this again only if you mean a second payment";
+  if (outcome == "id_conflict")
+    advice = "That id was sent with other contents, and may have paid, so see the statement before you run this again";
   if (outcome == "unknown") advice = "Run this again to learn its outcome";
   output_.json = {{"gateway", book_}, {"earlier", {{"id", name}, {"outcome", outcome}}}};
   return failure(
@@ -198,36 +199,26 @@ Expected<> CallRun::ask_about(const std::string& name, const TransferName& told)
   }
   if (!found) return report_unknown(name, explain(found.error(), acting_.gateway));
 
-  bool is_void = false;
+  if (!is_verdict_on(told, found->entry)) {
+    describe(name, "unknown");
+    return failure("the outcome is unknown: {}", why_no_verdict(told));
+  }
   if (const auto* old = std::get_if<JournalEntry>(&found->entry)) {
-    is_void = old->kind == EntryKind::void_ids;
-    if (!is_void &&
-        CallOperation(MakeTransfer{old->debit, old->credit, old->amount, old->reference}) == operation_ &&
-        (told.check == 0 || told.check == old->origin)) {
+    if (CallOperation(MakeTransfer{old->debit, old->credit, old->amount, old->reference}) == operation_) {
       return report({.id = told.number, .position = found->position, .verdict = verdict_of(old->outcome)});
     }
   } else if (const auto entry = decode_view(std::get<EntryView>(found->entry))) {
-    if (entry->type() == EntryType::void_ids) {
-      describe(name, "unknown");
-      return failure(
-          "the outcome is unknown: a recovery may have lost id {}, and its payment may have been made under "
-          "another. See the statement",
-          name);
-    }
-    if (told.check == 0 && operation_of(*entry) == operation_) {
+    if (operation_of(*entry) == operation_) {
       const Digest& ledger = acting_.client.trust().cluster().ledger_id();
       const auto noted = untold_->key().value_or(std::nullopt);
       if (noted && key_digest(ledger, book_, *noted) == entry->first.key) forget_once_told();
       return report(result_in(found->position, *entry));
     }
   }
-  describe(name, is_void ? "void" : "id_conflict");
+  describe(name, "id_conflict");
   output_.json["position"] = found->position;
-  const std::string_view caution =
-      told.check != 0 ? ". Its outbox may have released it under another id, so see the statement first" : "";
-  if (is_void) return failure("id {} is void: it moved nothing and never will{}", told.number, caution);
-  return failure("id {} belongs to another transfer, at journal position {}; nothing moved{}", told.number,
-                 found->position, caution);
+  return failure("id {} belongs to another transfer, at journal position {}, which may have paid; this run moved nothing",
+                 told.number, found->position);
 }
 
 void CallRun::describe(const std::string& name, std::string_view outcome) {

@@ -1,6 +1,7 @@
 #include "audit/door_source.hpp"
 #include "cli/entry_words.hpp"
 #include "cli/gateway_options.hpp"
+#include "cli/told_ids.hpp"
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
@@ -14,7 +15,7 @@ namespace {
 constexpr std::size_t most_receipt_bytes = 1 * mib;
 
 struct FetchOptions : GatewayOptions {
-  std::optional<TransferId> id;
+  std::optional<TransferName> id;
   std::optional<Position> position;
   std::vector<std::filesystem::path> clerk_keys;
 };
@@ -33,12 +34,14 @@ Expected<Receipt> fetch_as_gateway(const FetchOptions& options) {
   Gateway& gateway = (*acting)->gateway;
   const Time deadline = (*acting)->client.now() + options.timeout();
   auto receipt = (*acting)->await<Receipt>([&](auto done) {
-    if (options.id) return gateway.receipt(gateway.id(), *options.id, deadline, std::move(done));
+    if (options.id) return gateway.receipt(gateway.id(), options.id->number, deadline, std::move(done));
     gateway.receipt_at(*options.position, deadline, std::move(done));
   });
-  if (receipt) return std::move(*receipt);
-  if (receipt.error() == ReadError::not_found && options.id)
-    return failure("the journal has no entry for id {} of gateway {}", *options.id, gateway.id());
+  if (receipt && (!options.id || is_verdict_on(*options.id, receipt->proven.entry))) return std::move(*receipt);
+  if (options.id && (receipt || receipt.error() == ReadError::not_found)) {
+    if (receipt || options.id->check != 0) return failure("{}", why_no_verdict(*options.id));
+    return failure("the journal has no entry for id {} of gateway {}", options.id->number, gateway.id());
+  }
   if (receipt.error() != ReadError::unavailable) return failure("{}", explain(receipt.error(), gateway));
   return failure("no proof in {} s, which says nothing about the transfer: {}", options.timeout_s,
                  gateway.router().trouble());
@@ -109,7 +112,7 @@ std::string in_words(const JournalEntry& entry) {
     case EntryKind::transfer:
       break;
     case EntryKind::void_ids:
-      return fmt::format("Nothing moved, or ever will, under gateway {}'s {} ids from {} on.", entry.gateway,
+      return fmt::format("Gateway {}'s {} ids from {} on are void. A payment that had one may have been made under another.", entry.gateway,
                          entry.amount, entry.id);
     case EntryKind::funding:
       return fmt::format("No transfer: the operators' order {} (funding of account {} with {}) ended as {}.",
@@ -214,7 +217,11 @@ Action receipt_command(CLI::App& command) {
   wanted->add_to(*fetching);
   fetching->get_option("--gateway")
       ->description("The gateway to act as: with --id, the one that sent the transfer");
-  add_number(*fetching, "--id", wanted->id, "The id that the gateway gave it")->needs("--gateway");
+  const auto take_id = [wanted](const std::string& text) {
+    wanted->id = TransferName::parse(text);
+    if (!wanted->id) throw CLI::ValidationError("--id", "needs an id as it was told: a whole number, or two with a dash");
+  };
+  fetching->add_option_function<std::string>("--id", take_id, "The id that the gateway gave it")->needs("--gateway");
   fetching
       ->add_option(
           "--position", wanted->position,
