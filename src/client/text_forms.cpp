@@ -5,6 +5,8 @@
 #include <charconv>
 #include <ctime>
 
+#include "base/calendar.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -47,14 +49,13 @@ std::optional<Time> parse_time(std::string_view text) {
       std::string(text) + (text.find('T') == std::string_view::npos ? "T00:00:00Z" : "");
   std::tm parts{};
   if (strptime(whole.c_str(), "%Y-%m-%dT%H:%M:%SZ", &parts) == nullptr) return std::nullopt;
-  const Time time{std::chrono::seconds(timegm(&parts))};
+  const Time time{from_utc_parts(parts)};
   // strptime lets 31 February and trailing text pass.
   return format_time(time) == whole ? std::optional(time) : std::nullopt;
 }
 
 std::string format_time(Time time) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(time).time_since_epoch().count();
-  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", fmt::gmtime(static_cast<std::time_t>(seconds)));
+  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", utc_parts(std::chrono::floor<std::chrono::seconds>(time)));
 }
 
 std::optional<u64> parse_whole_number(std::string_view text) {

@@ -1,6 +1,7 @@
 // Every struct is taken apart with a structured binding, so one that gains a field does not compile until
 // somebody has looked here. tests/unit/cluster then fails unless each byte of the field changes the words.
 
+#include "base/calendar.hpp"
 #include "cluster/plain_words.hpp"
 
 #include <fmt/chrono.h>
@@ -32,7 +33,7 @@ void warn_if_unusual(Lines& lines, u64 number) {
 std::string words_for(Time time) {
   const Duration since = time.time_since_epoch();
   if (!is_date(time)) return fmt::format("the impossible date {}", since.count());
-  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:06}Z", fmt::gmtime(std::time_t{since / 1s}),
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:06}Z", utc_parts(std::chrono::floor<std::chrono::seconds>(time)),
                      (since % 1s).count());
 }
 

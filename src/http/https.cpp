@@ -7,6 +7,7 @@
 
 #include <ctime>
 
+#include "base/calendar.hpp"
 #include "os/descriptor.hpp"
 
 namespace keelhold {
@@ -75,7 +76,7 @@ Expected<HttpsIdentity> load_https_identity(const HttpsFiles& files) {
     return failure("{} must hold that certificate's private key in PEM, with no passphrase: {}",
                    files.private_key.string(), take_openssl_error());
   }
-  return HttpsIdentity{context, Time(std::chrono::seconds(timegm(&expires)))};
+  return HttpsIdentity{context, Time(from_utc_parts(expires))};
 }
 
 }  // namespace keelhold

@@ -16,6 +16,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/calendar.hpp"
 #include "http/problem.hpp"
 #include "http/target.hpp"
 #include "net/floods.hpp"
@@ -97,7 +98,7 @@ awaitable<void> send(Stream& stream, HttpResponse response, bool keep_alive, boo
   message.result(response.status);
   message.set(http::field::content_type, response.content_type);
   message.set(http::field::date,
-              fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(std::time(nullptr))));
+              fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", utc_parts(std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()))));
   message.set(http::field::cache_control, "no-store");
   for (const auto& [name, value] : response.headers) message.set(name, value);
   message.keep_alive(keep_alive);
