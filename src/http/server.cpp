@@ -4,6 +4,7 @@
 #include <fmt/chrono.h>
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <boost/asio/as_tuple.hpp>
@@ -51,6 +52,7 @@ constexpr std::size_t accepts_per_turn = 256;
 constexpr std::size_t starts_per_turn = 4;
 // Displaced connections that their threads have yet to close.
 constexpr std::size_t max_closing = 16;
+constexpr Duration hang_up_check_interval = 100ms;
 constexpr Duration longest_linger = 2s;
 // The kernel takes twice these, each way. Thousands of connections may wait, and hundreds are served.
 constexpr std::size_t waiting_kernel_bytes = 8 * kib;
@@ -381,7 +383,7 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
       const bool has_body = parser.get().method() != http::verb::head;
       request.body = std::move(parser.get().body());
       locked([&] { idle.erase(visit.ip, visit.id); });
-      HttpResponse response = co_await ask_loop(std::move(request), visit.plain.get_executor());
+      HttpResponse response = co_await ask_loop(std::move(request), visit);
       locked([&] { become_idle(visit); });
       // Or a stranger could keep its place by asking.
       if (response.status == static_cast<unsigned>(http::status::unauthorized)) keep_alive = false;
@@ -391,9 +393,10 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     }
   }
 
-  awaitable<HttpResponse> ask_loop(HttpRequest request, asio::any_io_executor thread) {
-    HttpResponse response;
-    asio::steady_timer answered(thread, asio::steady_timer::time_point::max());
+  awaitable<HttpResponse> ask_loop(HttpRequest request, Visit& visit) {
+    const asio::any_io_executor thread = visit.plain.get_executor();
+    std::optional<HttpResponse> response;
+    asio::steady_timer answered(thread);
     // What is posted to the thread runs only while this coroutine still waits.
     Respond respond = [self = shared_from_this(), thread, &response, &answered](HttpResponse given) {
       asio::post(thread, [&response, &answered, given = std::move(given)]() mutable {
@@ -404,8 +407,20 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     loop.post([this, request = std::move(request), respond = std::move(respond)]() mutable {
       handler(request, std::move(respond));
     });
-    co_await answered.async_wait(without_throwing);
-    co_return response;
+    while (!response) {
+      answered.expires_after(hang_up_check_interval);
+      co_await answered.async_wait(without_throwing);
+      if (!response) leave_if_hung_up(visit);
+    }
+    co_return std::move(*response);
+  }
+
+  // A caller that has only closed its own half looks the same, so it keeps its place unless another needs it.
+  void leave_if_hung_up(Visit& visit) {
+    pollfd watched{.fd = visit.plain.socket().native_handle(), .events = POLLRDHUP, .revents = 0};
+    if (::poll(&watched, 1, 0) != 1) return;
+    const std::scoped_lock lock(mutex);
+    if (served + waiting.size() > max_connections && forget(visit.id)) close(visit);
   }
 
   EventLoop& loop;
