@@ -22,7 +22,11 @@ CertificateWatch::Versions CertificateWatch::versions_on_disk() const {
 }
 
 void CertificateWatch::check() {
-  if (versions_on_disk() != loaded_) reload();
+  if (versions_on_disk() != loaded_) {
+    reload();
+  } else if (failure_) {
+    load();
+  }
   const Time now = runtime_.now();
   const Time expires = server_.certificate_expiry();
   if (now < next_warning_ || now + warning_period < expires) return;
@@ -32,9 +36,19 @@ void CertificateWatch::check() {
 }
 
 void CertificateWatch::reload() {
+  failure_.reset();
+  load();
+}
+
+void CertificateWatch::load() {
   loaded_ = versions_on_disk();
   const auto identity = load_https_identity(files_);
-  if (!identity) return runtime_.warn("the old certificate stays in use: {}", identity.error().message);
+  if (!identity) {
+    const std::string& why = identity.error().message;
+    if (std::exchange(failure_, why) != why) runtime_.warn("the old certificate stays in use: {}", why);
+    return;
+  }
+  failure_.reset();
   server_.use(*identity);
   next_warning_ = Time::min();
   runtime_.info("loaded a certificate that lasts until {}", format_time(identity->expires));
