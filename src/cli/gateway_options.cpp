@@ -3,6 +3,33 @@
 #include "os/cluster_files.hpp"
 
 namespace keelhold::cli {
+namespace {
+
+Expected<std::unique_ptr<ActingGateway>> act_as(const LocalGateways& local, GatewayId id) {
+  return local.key(id).map([&](const SigningKey& key) { return std::make_unique<ActingGateway>(local.cluster(), id, key); });
+}
+
+// Only the first accounts' numbers tell whose they are. Of a later one, each member is asked in turn.
+Expected<std::unique_ptr<ActingGateway>> act_as_owner(const LocalGateways& local, AccountId account, Duration timeout) {
+  const Opening& opening = local.cluster().genesis().opening;
+  for (u64 turn = 0; turn < opening.institutions; ++turn) {
+    const auto id = local.default_for((account % opening.institutions) + turn);
+    if (!id) continue;
+    auto acting = act_as(local, *id);
+    KEELHOLD_TRY(acting);
+    ActingGateway& one = **acting;
+    const auto reply = one.await<AccountReply>(
+        [&](auto done) { one.gateway.balance(account, one.client.now() + timeout, std::move(done)); });
+    if (reply && reply->verdict != Verdict::forbidden) return acting;
+    if (!reply && reply.error() != ReadError::not_admitted) {
+      return failure("this run sent nothing, since it cannot learn whose account {} is: {}", account,
+                     explain(reply.error(), one.gateway));
+    }
+  }
+  return failure("this run sent nothing: name a gateway of account {}'s member with --gateway", account);
+}
+
+}  // namespace
 
 void GatewayOptions::add_to(CLI::App& command) {
   add_directory(command, directory);
@@ -33,11 +60,10 @@ Expected<LocalGateways> GatewayOptions::open() const {
 
 Expected<std::unique_ptr<ActingGateway>> GatewayOptions::act_for(const LocalGateways& local,
                                                                  AccountId account) const {
+  if (!gateway && account >= local.cluster().genesis().opening.accounts) return act_as_owner(local, account, timeout());
   const Expected<GatewayId> id = gateway ? *gateway : local.default_for(account);
   KEELHOLD_TRY(id);
-  const auto key = local.key(*id);
-  KEELHOLD_TRY(key);
-  return std::make_unique<ActingGateway>(local.cluster(), *id, *key);
+  return act_as(local, *id);
 }
 
 std::string explain(ReadError error, const Gateway& gateway) {
