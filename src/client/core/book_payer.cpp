@@ -17,6 +17,8 @@ constexpr std::size_t look_ups_per_job = 32;
 constexpr Duration extra_reach_lifetime = 10min;
 // Longer than history_timeout, since giving up on reading on makes keys with no date read the book again.
 constexpr Duration reading_on_timeout = 10s;
+// A fetch outlasts its last caller by this much, so that one that is slow still ends between two retries.
+constexpr Duration fetch_grace = 5s;
 
 std::size_t call_bytes(const std::vector<CallOperation>& operations) {
   return encoded_size(Call{}) + encoded_size(operations);
@@ -121,7 +123,7 @@ Time BookPayer::poll() {
     // No event follows if the cache has moved for a timeout.
     if (cache.begin() != progress[0] || cache.end() != progress[1]) wake.offer(now + 1us);
   }
-  fetcher_.poll();
+  wake.offer(fetcher_.poll(now));
   send_commands();
   wake.offer(next_probe_);
   return std::min(wake.earliest(), deadlines_.next());
@@ -247,7 +249,7 @@ bool BookPayer::try_search(PrefixSearch& search) {
                    [by_prefix, waiter = search.waiter](std::optional<RecordedCall> call) {
                      if (call && by_prefix.matches(call->key)) return waiter->tell(std::move(*call));
                      waiter->tell(tl::unexpected(ReadError::unavailable));
-                   });
+                   }, [waiter = search.waiter] { return !waiter->is_waiting(); });
   };
   disk_look_ups_.push_back({cached_->cache.look_up(by_prefix), std::move(fetch_call)});
   return true;
@@ -303,12 +305,14 @@ bool BookPayer::has_id(TransferId id) const {
 
 void BookPayer::fetch(const Key& key, TransferId id) {
   const std::size_t guess = key->attempts.front().operations.size();
-  fetcher_.fetch(id, has_id(id + guess - 1) ? guess : 1, [this, key, id](std::optional<RecordedCall> call) {
+  auto take = [this, key, id](std::optional<RecordedCall> call) {
     if (call && call->key == key->digest) return answer(key, *call, 0);
     if (call && stem_of(call->key) == stem_of(key->digest)) return refuse(key, PayStatus::other_form);
     runtime_.warn("id {} of book {} does not have the key that led to it", id, options_.book);
     refuse(key, PayStatus::unknown);
-  });
+  };
+  fetcher_.fetch(id, has_id(id + guess - 1) ? guess : 1, std::move(take),
+                 [this, key] { return runtime_.now() >= key->last_expiry + fetch_grace && !is_wanted(key); });
 }
 
 void BookPayer::send_commands() {
@@ -430,6 +434,7 @@ void BookPayer::expire(const Key& key, u64 attempt) {
   const OnAnswer done = std::move(found->done);
   operations_ -= found->operations.size();
   key->attempts.erase(found);
+  key->last_expiry = runtime_.now();
   const bool is_cold = key->cold_since.has_value();
   if (is_cold && key->attempts.empty()) finish(key);
   done({is_cold ? PayStatus::not_ready : PayStatus::unknown});

@@ -140,6 +140,7 @@ class BookPayer {
     u64 needs_answer = 0;            // this command's or a later one's, for the ledger's time
     bool reads_book = false;         // its next command does, to learn why the last one did not execute
     std::optional<Time> cold_since;  // while it waits in `cold_`
+    Time last_expiry;                // of an attempt
     bool is_finished = false;
   };
   using Key = std::shared_ptr<PendingKey>;

@@ -35,33 +35,40 @@ void record(const PageEntry& proved, RecordedCall& call) {
 
 }  // namespace
 
-void CallFetcher::fetch(TransferId id, std::size_t count, OnCall done) {
-  waiting_.emplace(id, Wanted{.next = id, .last = id + count - 1, .done = std::move(done)});
+void CallFetcher::fetch(TransferId id, std::size_t count, OnCall done, LedgerLink::GivesUp gives_up) {
+  waiting_.emplace(id, Wanted{.next = id, .last = id + count - 1, .done = std::move(done), .gives_up = std::move(gives_up)});
 }
 
-void CallFetcher::poll() {
-  while (!waiting_.empty() && pages_in_flight_ < max_pages_in_flight) fetch_page();
+Time CallFetcher::poll(Time now) {
+  while (!in_flight_.empty() && in_flight_.begin()->second <= now) in_flight_.erase(in_flight_.begin());
+  while (!waiting_.empty() && in_flight_.size() < max_pages_in_flight) fetch_page(now);
+  return waiting_.empty() ? never : in_flight_.begin()->second;
 }
 
-void CallFetcher::fetch_page() {
+void CallFetcher::fetch_page(Time now) {
   auto next = waiting_.lower_bound(sweep_);
   if (next == waiting_.end()) next = waiting_.begin();
   const TransferId after = next->first - 1;
   TransferId last = next->second.last;
-  std::vector<Wanted> sharing;
+  const auto sharing = std::make_shared<std::vector<Wanted>>();
   do {
     last = std::max(last, next->second.last);
-    sharing.push_back(std::move(next->second));
+    sharing->push_back(std::move(next->second));
     next = waiting_.erase(next);
   } while (next != waiting_.end() && next->first <= last + max_ids_between &&
            next->second.last - after <= PageQuery::max_entries);
   sweep_ = last + 1;
-  ++pages_in_flight_;
-  link_.fetch({book_, after}, static_cast<u16>(last - after),
-              [this, sharing = std::move(sharing)](const EntryPage& page) mutable {
-                --pages_in_flight_;
-                for (Wanted& wanted : sharing) take_from(page, std::move(wanted));
-              });
+  in_flight_[++pages_] = now + history_timeout;
+  link_.fetch_while_wanted(
+      {book_, after}, static_cast<u16>(last - after),
+      [this, sharing, number = pages_](const EntryPage& page) {
+        in_flight_.erase(number);
+        for (Wanted& wanted : std::exchange(*sharing, {})) take_from(page, std::move(wanted));
+      },
+      [sharing] {
+        std::erase_if(*sharing, [](const Wanted& wanted) { return wanted.gives_up(); });
+        return sharing->empty();
+      });
 }
 
 void CallFetcher::take_from(const EntryPage& page, Wanted wanted) {

@@ -25,9 +25,10 @@ class CallFetcher {
   CallFetcher(const CallFetcher&) = delete;
   CallFetcher& operator=(const CallFetcher&) = delete;
 
-  // `id` must exist. `count` is a guess at the call's size, at least 1.
-  void fetch(TransferId id, std::size_t count, OnCall done);
-  void poll();
+  // `id` must exist. `count` is a guess at the call's size, at least 1. Once `gives_up` has said so, `done` never runs.
+  void fetch(TransferId id, std::size_t count, OnCall done, LedgerLink::GivesUp gives_up);
+  // Returns when to call it again.
+  Time poll(Time now);
 
  private:
   struct Wanted {
@@ -35,16 +36,19 @@ class CallFetcher {
     TransferId last = 0;
     RecordedCall call;
     OnCall done;
+    LedgerLink::GivesUp gives_up;
   };
 
-  void fetch_page();
+  void fetch_page(Time now);
   void take_from(const EntryPage& page, Wanted wanted);
 
   LedgerLink& link_;
   BookId book_;
   std::multimap<TransferId, Wanted> waiting_;  // by `next`
   TransferId sweep_ = 0;                       // pages go round the book from here, so that no call starves
-  std::size_t pages_in_flight_ = 0;
+  // When each page in flight is overdue, by its number. One that is overdue may never come, and is not counted.
+  std::map<u64, Time> in_flight_;
+  u64 pages_ = 0;
 };
 
 }  // namespace keelhold

@@ -8,10 +8,6 @@
 
 namespace keelhold {
 
-// A page of the journal that has not come in this time may be lost, or in vaults that are down. Nothing is
-// safe because of this timeout: it only chooses between ways that are safe.
-inline constexpr Duration history_timeout = 3s;
-
 struct KeyFileRules {
   // A table of this many takes about 5 MB, and 10 ms to save.
   std::size_t max_table_keys = 65'536;

@@ -277,7 +277,10 @@ void Queries::overtake(u64 first_in_line, WakeTime& wake) {
     if (asking.failures >= tries_out_of_turn) {
       ++next;
     } else if (tend(asking)) {
-      return wake.offer(asking.next_try);
+      wake.offer(asking.next_try);
+      // One that waits for news never fails, and would keep the turn.
+      if (!waits_for_news(asking.query)) return;
+      ++next;
     } else {
       next = asking_.erase(next);
     }

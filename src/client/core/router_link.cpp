@@ -165,6 +165,13 @@ void RouterLink::fetch(const BookAfter& start, u16 count, OnPage done) {
   fetch({.start = start, .count = count, .done = std::move(done), .is_wanted = [] { return true; }});
 }
 
+void RouterLink::fetch_while_wanted(const BookAfter& start, u16 count, OnPage done, GivesUp gives_up) {
+  fetch({.start = start,
+         .count = count,
+         .done = std::move(done),
+         .is_wanted = [gives_up = std::move(gives_up)] { return !gives_up(); }});
+}
+
 void RouterLink::fetch_urgently(const BookAfter& start, u16 count, OnPage done) {
   fetch({.start = start,
          .count = count,

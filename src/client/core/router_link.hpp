@@ -36,6 +36,7 @@ class RouterLink final : public LedgerLink {
   bool has_room() const override { return ring_window_.has_room() && has_room_in_router(); }
   void send(u64 admissions, const CommandBody& body, OnResult done, GivesUp gives_up) override;
   void fetch(const BookAfter& start, u16 count, OnPage done) override;
+  void fetch_while_wanted(const BookAfter& start, u16 count, OnPage done, GivesUp gives_up) override;
   void fetch_urgently(const BookAfter& start, u16 count, OnPage done) override;
 
   bool has_room_to_read();

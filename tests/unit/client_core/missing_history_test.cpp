@@ -103,7 +103,7 @@ TEST_F(MissingHistory, ALostIdStopsOnlyUndatedKeysAndOnlyOnceTheLedgerForgetsIt)
   process.reset();
   world.pay_directly("lost", {transfer_of(1)});
   start();
-  process->lost_id = world.last_id();
+  process->lost_ids = {world.last_id(), world.last_id()};
   pay_more(2);
   EXPECT_TRUE(is_healthy());
 
@@ -116,11 +116,26 @@ TEST_F(MissingHistory, ALostIdStopsOnlyUndatedKeysAndOnlyOnceTheLedgerForgetsIt)
   EXPECT_EQ(status_of("lost"), PayStatus::not_ready);
   EXPECT_FALSE(is_healthy());
 
-  process->lost_id = 0;
+  process->lost_ids = {};
   EXPECT_TRUE(process->pay(request_of("lost")).is_replay);
   EXPECT_TRUE(is_healthy());
   expect_none_pays_again();
   EXPECT_EQ(world.calls_with("lost").size(), 1U);
+}
+
+TEST_F(MissingHistory, RetriesOfLostCallsHoldUpNoOthersAndAreGivenUp) {
+  constexpr u64 lost = 40;
+  pay_more(lost + 1);
+  process->lost_ids = {1, lost};
+  for (u64 number = 0; number < lost; ++number) {
+    process->begin(request_of(fmt::format("key-{}", number)), 1min);
+    process->run_for(10ms);
+  }
+  EXPECT_EQ(status_of(fmt::format("key-{}", lost)), PayStatus::decided);
+  process->run_for(2min);
+  EXPECT_EQ(process->pages_given_up, lost);
+  process->lost_ids = {};
+  EXPECT_EQ(process->pay(request_of("key-0")).result.id, 1U);
 }
 
 TEST_F(MissingHistory, AStandbyThatIsOnlyBehindIsHealthy) {

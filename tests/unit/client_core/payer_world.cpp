@@ -139,9 +139,17 @@ void PayerProcess::send(u64 admissions, const CommandBody& body, OnResult done, 
 }
 
 void PayerProcess::fetch(const BookAfter& start, u16 count, OnPage done) {
+  fetch_while_wanted(start, count, std::move(done), [] { return false; });
+}
+
+void PayerProcess::fetch_while_wanted(const BookAfter& start, u16 count, OnPage done, GivesUp gives_up) {
   KEELHOLD_ASSERT(count >= 1 && count <= PageQuery::max_entries);
-  runtime.post(delay(), [this, start, count, done = std::move(done)] {
-    if (withholds_pages || (lost_id > start.id && lost_id <= start.id + count)) return fetch(start, count, done);
+  runtime.post(delay(), [this, start, count, done = std::move(done), gives_up = std::move(gives_up)] {
+    if (withholds_pages || (lost_ids.second > start.id && lost_ids.first <= start.id + count)) {
+      if (!gives_up()) return fetch_while_wanted(start, count, done, gives_up);
+      ++pages_given_up;
+      return;
+    }
     Random& random = world_.scheduler.random();
     const bool is_short = random.percent(world_.doors.short_page_percent);
     const EntryPage page = world_.page(start, is_short ? static_cast<u16>(random.between(1, count)) : count);

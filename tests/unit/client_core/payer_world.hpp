@@ -73,6 +73,7 @@ class PayerProcess final : public LedgerLink {
   bool has_room() const override { return in_flight_ < max_in_flight; }
   void send(u64 admissions, const CommandBody& body, OnResult done, GivesUp gives_up) override;
   void fetch(const BookAfter& start, u16 count, OnPage done) override;
+  void fetch_while_wanted(const BookAfter& start, u16 count, OnPage done, GivesUp gives_up) override;
 
   void begin(PayRequest request, Duration timeout, BookPayer::OnAnswer done);
   Reply begin(PayRequest request, Duration timeout = 10s);
@@ -89,10 +90,11 @@ class PayerProcess final : public LedgerLink {
   BookPayer payer;
   Time cut_off_until;
   bool withholds_pages = false;
-  TransferId lost_id = 0;  // no page that has it comes
+  std::pair<TransferId, TransferId> lost_ids;  // the first and the last. No page that has one comes
   std::size_t max_in_flight = 8;
   u64 commands = 0;  // with calls
   u64 pages = 0;
+  u64 pages_given_up = 0;
   u64 entries = 0;
   std::vector<std::string> warnings;
 
