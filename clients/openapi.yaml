@@ -494,7 +494,7 @@ paths:
       operationId: health
       summary: Have the cluster execute a read, and check that this gateway may still pay
       description: >
-        It fails until the keys of the books in `--books` have been read. It fails too while a payment of this gateway has waited for about 5 s, and doors refuse it. With no payment
+        It fails until the keys of the books in `--books` have been read, and those of the default book once it is used. It fails too while a payment of this gateway has waited for about 5 s, and doors refuse it. With no payment
         waiting, the gateway cannot know of that.
       responses:
         "200":
@@ -535,7 +535,7 @@ components:
       in: header
       required: true
       description: >
-        New for each payment, and the same for every retry of it. It is remembered for 30 days. Every character counts, quotation marks too.
+        New for each payment, and the same for every retry of it. It is remembered for 30 days. Once it is used, another form of it is refused: with or without quotation marks, or a UUID in another case.
         Best is a UUIDv7, which a gateway with an empty disk can pay within seconds. One that is dated over a minute ahead is refused until then.
       schema: { type: string, pattern: "^[!-~]{1,255}$" }
     Gateway:
@@ -929,6 +929,7 @@ components:
             - urn:keelhold:problem:wrong-media-type        # 415
             - urn:keelhold:problem:wrong-host              # 421
             - urn:keelhold:problem:wrong-gateway           # 421
+            - urn:keelhold:problem:reused-number           # 409
             - urn:keelhold:problem:bad-field               # 422
             - urn:keelhold:problem:idempotency-key-reused  # 422
             - urn:keelhold:problem:unavailable             # 503

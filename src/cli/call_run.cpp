@@ -113,7 +113,7 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
 
   const bool is_verdict = is_final(answer.status) && answer.status != PayStatus::other_form;
   if (is_verdict && (!given_key || is_noted)) forget_once_told();
-  if (known_key && !given_key) return refuse_to_repeat(key, answer);
+  if (known_key && !given_key && answer.status != PayStatus::may_mean_another) return refuse_to_repeat(key, answer);
   const bool cancels = std::holds_alternative<CancelKey>(operation_);
   if (answer.status == (cancels ? PayStatus::discarded : PayStatus::decided)) return report(answer.result);
   if (answer.status == PayStatus::already_decided) {
@@ -123,6 +123,11 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
   if (answer.status == PayStatus::other_contents) {
     describe(key, "id_conflict");
     return failure("id {} belongs to another transfer, which may have paid; this run moved nothing", key);
+  }
+  if (answer.status == PayStatus::may_mean_another) {
+    describe(key, "unknown");
+    return failure("this run sent nothing: id {0} is older than a recovery, which may have given its position or account to another. "
+                   "Check that number, and give the id up with `keelhold cancel --gateway {1} --id {0}`", key, book_);
   }
   if (answer.status == PayStatus::other_form) {
     describe(key, "unknown");

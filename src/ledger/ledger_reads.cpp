@@ -43,7 +43,7 @@ ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadBook& r
   const BookRow book = state.books()[read.book];
   return BookReading{book.last_id,    book.dropped_to,
                      book.format1,    state.counters().format1_ended,
-                     book.admissions, state.counters().block_set_back_from};
+                     book.admissions, state.counters().block_set_back_from, state.counters().reused};
 }
 
 ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadWindow& read) {

@@ -8,6 +8,7 @@
 #include "ledger/indexed_table.hpp"
 #include "protocol/entry.hpp"
 #include "protocol/operator_command.hpp"
+#include "protocol/command_result.hpp"
 
 namespace keelhold {
 
@@ -28,6 +29,7 @@ struct LedgerCounters {
   Time block_set_back_from;
   // A recovery has made ids leap. It may have lost whole books too, so a new book's ids leap as well.
   bool has_lost_ids = false;
+  ReusedNumbers reused;
 };
 
 // Accounts, members, books, holds, returns and windows: a pure function of the entries applied. It decides

@@ -28,6 +28,8 @@ class LedgerState::Applier {
     if (entry_.first.ends_call()) end_call();
     if (!ids_used() && entry_.first.id != 0) ++counters_.next_serial;
     counters_.last_time = entry_.time;
+    if (counters_.has_lost_ids && counters_.reused.since == Time{} && entry_.type() != EntryType::void_ids)
+      counters_.reused.since = entry_.time;
     ++counters_.journal_size;
   }
 
@@ -87,6 +89,10 @@ class LedgerState::Applier {
   void operator()(const tail::VoidIds& /*tail*/) {
     update(state_.books_, entry_.first.book, [&](BookRow& book) { book.last_id += entry_.amount; });
     counters_.has_lost_ids = true;
+    // Each recovery begins with this book.
+    if (entry_.first.book != 0) return;
+    if (!counters_.reused.matter_at(entry_.time)) counters_.reused = {position_, state_.accounts_.size()};
+    counters_.reused.since = {};
   }
 
   void operator()(const tail::Funding& /*tail*/) {

@@ -94,6 +94,23 @@ struct Format1Book {
   bool operator==(const Format1Book&) const = default;
 };
 
+// After a recovery that may have lost entries. Ids leap, but positions and accounts go on from where the
+// surviving journal ends, so those that callers were told may now name something else.
+struct ReusedNumbers {
+  // No key from before a loss is retried for longer.
+  static constexpr Duration lifetime = std::chrono::days{31};
+
+  Position first_position = no_position;  // with no such recovery
+  AccountId first_account = 0;
+  Time since;  // of the first entry after the recovery, or zero until there is one
+
+  bool operator==(const ReusedNumbers&) const = default;
+
+  bool matter_at(Time time) const {
+    return first_position != no_position && (since == Time{} || time - lifetime < since);
+  }
+};
+
 struct BookReading {
   TransferId last_id = 0;
   TransferId dropped_to = 0;  // the ledger remembers the keys of all ids above this
@@ -101,6 +118,7 @@ struct BookReading {
   Time format1_ended;
   u64 admissions = 0;  // of the gateway whose number the book has
   Time set_back_from;  // the latest time from which operators have set the ledger back
+  ReusedNumbers reused;
 
   bool operator==(const BookReading&) const = default;
 };

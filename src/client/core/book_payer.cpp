@@ -1,5 +1,6 @@
 #include "client/core/book_payer.hpp"
 
+#include "base/overloaded.hpp"
 #include "client/core/dated_key.hpp"
 #include "protocol/key_forms.hpp"
 #include "protocol/limits.hpp"
@@ -19,6 +20,8 @@ constexpr Duration extra_reach_lifetime = 10min;
 constexpr Duration reading_on_timeout = 10s;
 // A fetch outlasts its last caller by this much, so that one that is slow still ends between two retries.
 constexpr Duration fetch_grace = 5s;
+// For a caller whose clock is a little slow. A recovery takes longer.
+constexpr Duration key_date_slack = 1s;
 
 std::size_t call_bytes(const std::vector<CallOperation>& operations) {
   return encoded_size(Call{}) + encoded_size(operations);
@@ -26,6 +29,21 @@ std::size_t call_bytes(const std::vector<CallOperation>& operations) {
 
 bool is_cancellation(const std::vector<CallOperation>& operations) {
   return operations.size() == 1 && std::holds_alternative<CancelKey>(operations.front());
+}
+
+bool names_any(const CallOperation& operation, const ReusedNumbers& reused) {
+  // Naming the payee's member at least keeps the money from another member's customer.
+  const auto of_transfer = [&](const MakeTransfer& transfer) {
+    return transfer.debit >= reused.first_account || (transfer.credit >= reused.first_account && !transfer.details.credit_member);
+  };
+  return std::visit(Overloaded{of_transfer, [&](const PlaceHold& hold) { return of_transfer(hold.transfer); },
+                               [&](const CaptureHold& capture) { return capture.hold >= reused.first_position; },
+                               [&](const VoidHold& voided) { return voided.hold >= reused.first_position; },
+                               [&](const ReturnPayment& back) { return back.details.original >= reused.first_position; },
+                               [&](const SetAccountState& change) { return change.account >= reused.first_account; },
+                               [](const OpenOwnAccounts& /*opening*/) { return false; },
+                               [](const CancelKey& /*cancel*/) { return false; }},
+                    operation);
 }
 
 }  // namespace
@@ -298,6 +316,15 @@ void BookPayer::on_looked_up(const Key& key, const KeyLookUp& look_up) {
   to_send_.push_back(key);
 }
 
+// A key is known to be new if it is dated after any time at which the recovered cluster was seen to run.
+bool BookPayer::may_mean_another(const PendingKey& key, const Attempt& attempt) const {
+  const ReusedNumbers& reused = book_->reused;
+  if (options_.has_only_new_keys || !reused.matter_at(clock())) return false;
+  const Time running = reused.since == Time{} ? first_met_ : std::min(first_met_, reused.since);
+  if (key.not_before + max_key_lead + key_date_slack >= running) return false;
+  return std::ranges::any_of(attempt.operations, [&](const CallOperation& one) { return names_any(one, reused); });
+}
+
 // Of format 3.
 bool BookPayer::has_id(TransferId id) const {
   return id > book_->format1.last_id && id <= book_->last_id;
@@ -316,6 +343,7 @@ void BookPayer::fetch(const Key& key, TransferId id) {
 }
 
 void BookPayer::send_commands() {
+  std::vector<Key> in_doubt;
   while (!to_send_.empty() && link_.has_room()) {
     const KeyCache& cache = cached_->cache;
     CommandBody body;
@@ -326,6 +354,10 @@ void BookPayer::send_commands() {
       const Key& key = to_send_.front();
       if (!is_wanted(key)) continue;
       const Attempt& attempt = key->attempts.front();
+      if (may_mean_another(*key, attempt)) {
+        in_doubt.push_back(key);
+        continue;
+      }
       operations += attempt.operations.size();
       bytes += call_bytes(attempt.operations);
       if (operations > limits::operations_per_request || bytes > max_calls_bytes) break;
@@ -338,6 +370,7 @@ void BookPayer::send_commands() {
     }
     if (!sent.empty()) send(std::move(body), std::move(sent));
   }
+  for (const Key& key : in_doubt) refuse(key, PayStatus::may_mean_another);
   if (!is_probing_ && (needs_probe_ || runtime_.now() >= next_probe_)) send({}, {});
 }
 
@@ -380,6 +413,7 @@ void BookPayer::learn(const GatewayResult& result, const BlockHeader& header) {
   const Time time = header.time;
   ledger_time_ = result.position > position_ ? time : std::max(ledger_time_, time);
   position_ = result.position;
+  first_met_ = std::min(first_met_, time);
   const auto* book = result.reads.empty() ? nullptr : std::get_if<BookReading>(&result.reads.front());
   if (book != nullptr) {
     refusal_.reset();

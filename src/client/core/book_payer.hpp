@@ -38,6 +38,7 @@ enum class PayStatus : u8 {
   dated_ahead,   // a UUIDv7 whose date is over max_key_lead ahead, by this clock or the ledger's
   not_admitted,  // this gateway is revoked, or has another signing key
   wrong_book,    // the book is unknown, closed, or another member's
+  may_mean_another,  // it may be from before a recovery, and names one of the ReusedNumbers
 };
 
 constexpr bool is_final(PayStatus status) {
@@ -210,6 +211,7 @@ class BookPayer {
   void look_up(const Key& key);
   void search_files();
   void on_looked_up(const Key& key, const KeyLookUp& look_up);
+  bool may_mean_another(const PendingKey& key, const Attempt& attempt) const;
   bool has_id(TransferId id) const;
   void fetch(const Key& key, TransferId id);
   bool try_search(PrefixSearch& search);
@@ -234,6 +236,7 @@ class BookPayer {
   // From the result that saw the longest journal.
   Position position_ = 0;
   Time ledger_time_;
+  Time first_met_ = never;  // the ledger's time at the first answer
   u64 era_ = 0;
   u64 admissions_ = 0;
   std::optional<PayStatus> refusal_ = PayStatus::not_ready;
