@@ -60,7 +60,6 @@ class Command {
     if (is_new) gateways.push_back({.member = admission.member});
     Gateway& gateway = gateways[admission.gateway];
     gateway.admitted = true;
-    gateway.is_stopped = false;
     gateway.is_book_closed = false;
     gateway.key = admission.key;
     return {};
@@ -69,9 +68,8 @@ class Command {
   Expected<> operator()(tail::Revocation& revocation) {
     const bool is_known = revocation.gateway < state_.gateways.size();
     if (given_.first.id == 0) {
-      KEELHOLD_TRY(stop(is_known && !state_.gateways[revocation.gateway].is_stopped));
+      KEELHOLD_TRY(stop(is_known));
       state_.gateways[revocation.gateway].last_stop = state_.position;
-      state_.gateways[revocation.gateway].is_stopped = true;
     } else if (!number(is_known)) {
       return {};
     }
@@ -99,7 +97,7 @@ class Command {
   }
 
   Expected<> operator()(tail::Suspension& suspension) {
-    KEELHOLD_TRY(stop(state_.has_member(suspension.member) && !state_.member(suspension.member).suspension));
+    KEELHOLD_TRY(stop(state_.has_member(suspension.member)));
     right_.first_member = suspension.member;
     state_.member(suspension.member).suspension = state_.position;
     return {};
@@ -193,8 +191,8 @@ class Command {
     return is_valid;
   }
 
-  Expected<> stop(bool is_running) {
-    if (!is_running) return failure("it stops what is unknown, or stopped already");
+  Expected<> stop(bool is_known) {
+    if (!is_known) return failure("it stops what is unknown");
     ++state_.totals.stop_orders;
     return {};
   }

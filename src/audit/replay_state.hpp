@@ -42,7 +42,6 @@ struct Gateway {
   TransferId lowest_undecided = 1;
   std::vector<TransferId> decided_above;  // sorted; only format 1 can skip an id
   std::optional<Position> last_stop;
-  bool is_stopped = false;  // it has not been admitted since
 };
 
 struct Member {

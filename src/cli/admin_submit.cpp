@@ -243,12 +243,17 @@ Expected<> submit_stop(const Cluster& cluster, const StopMotion& stop,
     if (!result) return report_unknown(result.error(), output);
     note_outcome(result->disposition, result->position, output);
     const auto [target, stopped, let_in] = words_for(stop.action);
-    if (result->disposition == Disposition::executed) {
+    const bool renews = std::visit([](const auto& kind) { return kind.renews != no_position; }, stop.action);
+    if (result->disposition == Disposition::executed && renews) {
+      output.json["outcome"] = to_string(Disposition::already);
+      output.say("The stop is renewed at journal position {}: {} was {} already. No order that was signed to lift it is good any more.",
+                 result->position, target, stopped);
+    } else if (result->disposition == Disposition::executed) {
       output.say("From journal position {} on, {} is {}.", result->position, target, stopped);
     } else if (result->disposition == Disposition::already) {
       output.say("The stop is in force: {} is {} already, since before journal position {}.", target, stopped,
                  result->position);
-      output.say("This is no new stop. If an order to lift the one in force has been signed, withdraw that.");
+      output.say("This is no new stop. To void an order that was signed to lift the one in force, propose a new stop.");
     } else if (result->disposition == Disposition::undone) {
       return failure("{} is NOT {}: it was {} since this order was proposed. Propose it again", target,
                      stopped, let_in);
@@ -426,7 +431,7 @@ Expected<> check_order(const Cluster& cluster, const NumberedMotion& order, cons
                         ? load_gateway_keys(cluster, ClusterDirectory(options.directory))
                         : std::vector<PublicKey>{};
   KEELHOLD_TRY(keys);
-  return desk.find_key({admit->key, admit->institution}).and_then([&](const auto& holder) {
+  return desk.find_key({admit->key, admit->institution, admit->gateway}).and_then([&](const auto& holder) {
     return check_gateway_key(*admit, cluster.genesis(), *keys, holder);
   });
 }

@@ -134,20 +134,25 @@ std::string words_for(const RaiseVersion& raise) {
                      version);
 }
 
+std::string words_for_renewal(Position stop) {
+  if (stop == no_position) return {};
+  return fmt::format(" It RENEWS the stop at journal position {}, and voids every order that was signed to lift that.", stop);
+}
+
 std::string words_for(const SuspendMember& suspend) {
-  const auto& [member, resumptions] = suspend;
+  const auto& [member, resumptions, renews] = suspend;
   return fmt::format(
       "SUSPEND institution {}, so that it can neither pay nor be paid. This is good until it is next "
       "resumed, "
-      "which it has been {} times.",
-      member, resumptions);
+      "which it has been {} times.{}",
+      member, resumptions, words_for_renewal(renews));
 }
 
 std::string words_for(const StopGateway& stop) {
-  const auto& [gateway, admissions] = stop;
+  const auto& [gateway, admissions, renews] = stop;
   return fmt::format(
-      "SHUT gateway {} OUT. This is good until it is next admitted, and names its admission {}.", gateway,
-      admissions);
+      "SHUT gateway {} OUT, with any other that has its key. This is good until it is next admitted, and names its admission {}.{}", gateway,
+      admissions, words_for_renewal(renews));
 }
 
 Lines describe(const StopMotion& stop) {

@@ -270,7 +270,12 @@ void StateMachine::execute(const Batch& batch, Execution& execution, MerkleTree&
       own.paid_operations +=
           static_cast<u32>(std::min<u64>(entries - entries_before, operation_count(request)));
     }
-    if (const auto gateway = gateway_named_by(request)) execution.gateways_named.push_back(*gateway);
+    if (const auto gateway = gateway_named_by(request)) {
+      execution.gateways_named.push_back(*gateway);
+      if (std::holds_alternative<StopRequest>(request) && entries > entries_before + 1) {
+        std::ranges::copy(ledger_.state().holders_of(ledger_.state().books()[*gateway].key), std::back_inserter(execution.gateways_named));
+      }
+    }
     execution.operations += 1 + std::max((entries - entries_before) / entries_per_count,
                                          operation_count(request) / idle_operations_per_count);
   }

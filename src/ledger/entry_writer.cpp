@@ -102,7 +102,7 @@ Disposition EntryWriter::write_stop(const StopAction& action) {
 Disposition EntryWriter::stop(const SuspendMember& action) {
   const MemberRow* member = state_.find_member(action.member);
   if (member == nullptr) return Disposition::invalid;
-  if (member->is_suspended()) return Disposition::already;
+  if (member->is_suspended() && member->suspension != action.renews) return Disposition::already;
   if (member->resumptions != action.resumptions) return Disposition::undone;
   Entry entry = blank();
   entry.first_member = action.member;
@@ -115,12 +115,19 @@ Disposition EntryWriter::stop(const StopGateway& action) {
   if (action.gateway >= state_.books().size()) return Disposition::invalid;
   const BookRow book = state_.books()[action.gateway];
   // A numbered revocation is not enough: an admission with a later serial may have been signed already.
-  if (book.stopped) return Disposition::already;
+  if (book.stopped && book.last_stop != action.renews) return Disposition::already;
   if (book.admissions != action.admissions) return Disposition::undone;
-  Entry entry = blank();
-  judge(state_, RevokeGateway{action.gateway}, entry);
-  write(entry);
+  for (const GatewayId other : state_.holders_of(book.key)) {
+    if (other != action.gateway && state_.books()[other].key == book.key) write_stop_of(other);
+  }
+  write_stop_of(action.gateway);
   return Disposition::executed;
+}
+
+void EntryWriter::write_stop_of(GatewayId gateway) {
+  Entry entry = blank();
+  judge(state_, RevokeGateway{gateway}, entry);
+  write(entry);
 }
 
 Disposition EntryWriter::close_window(WindowNumber window) {

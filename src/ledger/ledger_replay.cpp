@@ -111,14 +111,15 @@ bool LedgerReplay::redo_void_ids(const Entry& entry) {
 bool LedgerReplay::redo_revocation(const Entry& entry) {
   const GatewayId gateway = std::get<tail::Revocation>(entry.tail).gateway;
   if (entry.first.id != 0) return redo_numbered(RevokeGateway{gateway}, entry.time);
-  const auto report = report_on(writer_.state(), ShowGateway{gateway});
-  return report && writer_.write_stop(StopGateway{gateway, report->admissions}) == Disposition::executed;
+  if (gateway >= writer_.state().books().size()) return false;
+  writer_.write_stop_of(gateway);
+  return true;
 }
 
 bool LedgerReplay::redo_suspension(const Entry& entry) {
   const MemberRow* member = writer_.state().find_member(std::get<tail::Suspension>(entry.tail).member);
   return member != nullptr &&
-         writer_.write_stop(SuspendMember{member->id, member->resumptions}) == Disposition::executed;
+         writer_.write_stop(SuspendMember{member->id, member->resumptions, member->suspension}) == Disposition::executed;
 }
 
 bool LedgerReplay::redo_numbered(const NumberedAction& action, Time agreed) {

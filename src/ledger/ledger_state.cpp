@@ -72,10 +72,18 @@ std::optional<AdmittedGateway> LedgerState::gateway(GatewayId gateway) const {
   return AdmittedGateway{.institution = members_[row.member].id, .key = row.key};
 }
 
+std::vector<GatewayId> LedgerState::holders_of(const PublicKey& key) const {
+  std::vector<GatewayId> holders;
+  for (auto next = key_holders_.lower_bound({key, 0}); next != key_holders_.end() && next->first == key; ++next)
+    holders.push_back(next->second);
+  return holders;
+}
+
 std::optional<GatewayId> LedgerState::find_key(const FindKey& query) const {
-  for (auto holder = key_holders_.lower_bound({query.key, 0});
-       holder != key_holders_.end() && holder->first.first == query.key; ++holder) {
-    if (members_[holder->first.second].id != query.other_than) return holder->second;
+  for (const GatewayId holder : holders_of(query.key)) {
+    const BookRow book = books_[holder];
+    if (members_[book.member].id != query.other_than) return holder;
+    if (holder != query.wanted_for && book.last_stop != no_position) return holder;
   }
   return std::nullopt;
 }
@@ -106,8 +114,7 @@ void LedgerState::add_book(const BookRow& row) {
 
 // The order of the calls must not matter, or a restored replica would answer otherwise than the rest.
 void LedgerState::index_key(const PublicKey& key, GatewayId gateway) {
-  GatewayId& lowest = key_holders_.try_emplace({key, books_[gateway].member}, gateway).first->second;
-  lowest = std::min(lowest, gateway);
+  key_holders_.emplace(key, gateway);
 }
 
 }  // namespace keelhold

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <set>
 
 #include "ledger/call_ring.hpp"
 #include "ledger/format1_state.hpp"
@@ -71,6 +72,8 @@ class LedgerState {
   const MemberRow& owner_of(AccountId account) const { return members_[accounts_[account].member]; }
   // Nothing if unknown or revoked.
   std::optional<AdmittedGateway> gateway(GatewayId gateway) const;
+  // Those that have it, or had it, lowest first.
+  std::vector<GatewayId> holders_of(const PublicKey& key) const;
   std::optional<GatewayId> find_key(const FindKey& query) const;
   // The member's lapsed row that a return would drop after `skip` others.
   std::optional<ReturnRow> lapsed_return(MemberIndex member, Time now, std::size_t skip = 0) const;
@@ -105,8 +108,8 @@ class LedgerState {
   PagedTable<Sum> nets_;
   TableOf<BookRow> books_;
   TableOf<FormerKeyRow> former_keys_;
-  // Over those two tables: the member's lowest gateway that has the key, or had it.
-  std::map<std::pair<PublicKey, MemberIndex>, GatewayId> key_holders_;
+  // Over those two tables: each gateway that has the key, or had it.
+  std::set<std::pair<PublicKey, GatewayId>> key_holders_;
   IndexedTable<HoldRow> holds_;
   IndexedTable<ReturnRow> returns_;
   TableOf<WindowRow> windows_;

@@ -176,6 +176,7 @@ struct GatewayReport {
   u64 admissions = 0;
   Position last_stop = no_position;  // what an admission must name
   GatewayId gateway = 0;
+  bool stopped = false;  // that stop is in force
 
   bool operator==(const GatewayReport&) const = default;
 };

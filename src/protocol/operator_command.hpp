@@ -100,15 +100,20 @@ NumberedAction admission_after(Position stop, const AdmitGateway& admission);
 // Null unless the action is of either kind.
 const AdmitGateway* admission_in(const NumberedAction& action);
 
-// Each of these names its target's state, and does nothing once the target has been let in again.
+// Each of these names its target's state, and does nothing once the target has been let in again. Against
+// a stop that is in force it works only if it names that stop's entry, and so was signed since. It then takes
+// that one's place, and no order that was signed to lift that one is good any more.
 struct SuspendMember {
   MemberId member = 0;
   u64 resumptions = 0;
+  Position renews = no_position;
 };
 
+// It stops every other gateway that has the same key, too.
 struct StopGateway {
   GatewayId gateway = 0;
   u64 admissions = 0;
+  Position renews = no_position;
 };
 
 using StopAction = std::variant<SuspendMember, StopGateway>;
@@ -132,10 +137,12 @@ struct ShowGateway {
   GatewayId gateway = 0;
 };
 
-// Finds a gateway that has this key, or had it, and belongs to another member than this one.
+// Finds a gateway that has this key, or had it, and belongs to another member than this one. Or else another
+// than `wanted_for` that a stop command has ever revoked.
 struct FindKey {
   PublicKey key{};
   MemberId other_than = 0;
+  GatewayId wanted_for = 0;
 };
 
 using ClerkAction = std::variant<CloseWindow, ShowWindow, ShowMember, ShowGateway, FindKey>;

@@ -46,7 +46,6 @@ class Model {
   struct Gateway {
     uint64_t member = 0;
     bool is_revoked = false;
-    bool is_stopped = false;
     std::optional<uint64_t> last_stop{};
   };
 

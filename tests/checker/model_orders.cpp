@@ -33,10 +33,9 @@ bool Model::order(const Entry& entry) {
     case Type::admission:
       return member != nullptr && admit(gateway, entry.member, entry.related);
     case Type::revocation:
-      require(!is_stop || (gateway < gateways_.size() && !gateways_[gateway].is_stopped), "it stops nothing");
+      require(!is_stop || gateway < gateways_.size(), "it stops nothing");
       if (gateway >= gateways_.size()) return false;
       gateways_[gateway].is_revoked = true;
-      gateways_[gateway].is_stopped |= is_stop;
       if (is_stop) gateways_[gateway].last_stop = entry.position;
       return true;
     case Type::member_added:
@@ -51,7 +50,7 @@ bool Model::order(const Entry& entry) {
       member->max_returns = entry.detail("max_returns", member->max_returns);
       return true;
     case Type::suspension:
-      if (member == nullptr || member->suspension) throw ImpossibleEntry("it stops nothing");
+      if (member == nullptr) throw ImpossibleEntry("it stops nothing");
       member->suspension = entry.position;
       return true;
     case Type::resumption:
@@ -96,7 +95,7 @@ bool Model::admit(uint64_t gateway, uint64_t member, std::optional<uint64_t> sto
   if (stop != (gateway < gateways_.size() ? gateways_[gateway].last_stop : std::nullopt)) return false;
   if (gateway == gateways_.size() && gateway < 1'000'000) gateways_.push_back({member});
   if (gateway >= gateways_.size() || gateways_[gateway].member != member) return false;
-  gateways_[gateway].is_revoked = gateways_[gateway].is_stopped = false;
+  gateways_[gateway].is_revoked = false;
   return true;
 }
 

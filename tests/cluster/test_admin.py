@@ -71,10 +71,11 @@ def test_nothing_that_was_signed_before_a_stop_order_undoes_it(cluster):
 
     admit = ["admit-gateway", "--gateway", 0, "--institution", 0, "--public-key", PUBLIC_KEY]
     next_in_turn, later = signed("next", *admit), signed("later", *admit, "--serial", 3)
-    stop = admin(cluster, "revoke-gateway", "--gateway", 0)
+    admin(cluster, "revoke-gateway", "--gateway", 0)
     refused = admin(cluster, "submit", next_in_turn, check=False)
     assert refused["outcome"] == "invalid" and "stop order" in refused["error"]
-    assert outcome("revoke-gateway", "--gateway", 0) == "already"
+    stop = admin(cluster, "revoke-gateway", "--gateway", 0)
+    assert stop["outcome"] == "already"
     assert [outcome(*admit), outcome(*admit, "--serial", 2), outcome("submit", later)] == ["ok", "ok", "invalid"]
     assert outcome("submit", signed("offline", *admit, "--serial", 4, "--stop", stop["position"])) == "ok"
 
@@ -82,7 +83,7 @@ def test_nothing_that_was_signed_before_a_stop_order_undoes_it(cluster):
     assert outcome(*suspend) == "ok"
     spare = signed("spare", *resume, "--serial", 6)
     assert [outcome(*resume), outcome(*suspend), outcome("submit", spare), outcome(*suspend)] == ["ok", "ok", "invalid", "already"]
-    assert cluster.json("audit")["stop_orders"] == 3
+    assert cluster.json("audit")["stop_orders"] == 5
 
 
 def test_an_admission_of_nearly_the_same_key_is_not_reported_as_done(cluster):

@@ -49,8 +49,9 @@ def check_suspensions(house):
     assert house.outcome("resume-member", *member) == house.outcome("suspend-member", "--institution", 999) == "invalid"
     funding = house.signed("fund", "--account", 3, "--amount", 1, shows="CREATE 1 ")
     assert house.clerk("submit", stop) == "ok"
+    assert house.outcome("suspend-member", *member) == "already"
     size = house.cluster.position()
-    assert house.clerk("submit", stop) == house.outcome("suspend-member", *member) == "already"
+    assert house.clerk("submit", stop) == "already"
     assert house.cluster.position() == size
     assert house.clerk("submit", funding) == "ok", "the stop order took its serial"
     assert (house.pay(1, 0, 1), house.pay(0, 1, 1)) == ("member_suspended", "credit_blocked")

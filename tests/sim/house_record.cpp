@@ -23,8 +23,16 @@ class House {
       const auto member = members_.find(suspend->member);
       return member != members_.end() ? member->second.answer_to(suspend->resumptions) : Disposition::invalid;
     }
-    const auto& [gateway, admissions] = std::get<StopGateway>(action);
+    const auto& [gateway, admissions, renews] = std::get<StopGateway>(action);
     return gateway < gateways_.size() ? gateways_[gateway].answer_to(admissions) : Disposition::invalid;
+  }
+
+  // The entry stops another gateway that has the key of the one that the action names.
+  bool shares_key(const Entry& entry, const StopAction& action) const {
+    const auto* named = std::get_if<StopGateway>(&action);
+    const auto* other = std::get_if<tail::Revocation>(&entry.tail);
+    return named != nullptr && other != nullptr && keys_.contains(named->gateway) && keys_.contains(other->gateway) &&
+           keys_.at(named->gateway) == keys_.at(other->gateway);
   }
 
   Disposition answer_to_closing(WindowNumber window) const {
@@ -72,6 +80,7 @@ class House {
     if (const auto* resumed = std::get_if<tail::Resumption>(tail)) let_in(members_.at(resumed->member), 1);
     if (const auto* admitted = std::get_if<tail::Admission>(tail)) {
       if (admitted->gateway == gateways_.size()) gateways_.emplace_back();
+      keys_[admitted->gateway] = admitted->key;
       let_in(gateways_.at(admitted->gateway), 1 + entry.time.time_since_epoch().count());
     }
     if (entry.type() == EntryType::window_settled) ++settled_;
@@ -96,6 +105,7 @@ class House {
 
   std::map<MemberId, Target> members_;
   std::vector<Target> gateways_;
+  std::map<GatewayId, PublicKey> keys_;
   std::vector<std::vector<MemberTotals>> windows_{1};  // the last is open
   WindowNumber settled_ = 0;
 };
@@ -117,8 +127,8 @@ Expected<> check_causes(const Opening& opening, const HouseRecord& record, Journ
   for (Position position = 0; position < journal.size(); ++position) {
     const Entry& entry = journal[position];
     const auto stops = [&](const StopAction& action) {
-      return is_entry_of(entry, action) &&
-             House(opening, journal.first(position)).answer_to(action) == Disposition::executed;
+      const House house(opening, journal.first(position));
+      return (is_entry_of(entry, action) || house.shares_key(entry, action)) && house.answer_to(action) == Disposition::executed;
     };
     const bool is_stop = serial_of(entry) == 0 &&
                          (entry.type() == EntryType::suspension || entry.type() == EntryType::revocation);

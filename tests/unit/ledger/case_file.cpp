@@ -88,14 +88,14 @@ NAMES(ResumeMember, "resume_member member suspension");
 NAMES(SettleWindow, "settle_window window reference");
 NAMES(RaiseVersion, "raise_version version");
 NAMES(StopCommand, "stop action");
-NAMES(SuspendMember, "suspend_member member resumptions");
-NAMES(StopGateway, "revoke_gateway gateway admissions");
+NAMES(SuspendMember, "suspend_member member resumptions renews");
+NAMES(StopGateway, "revoke_gateway gateway admissions renews");
 NAMES(ClerkCommand, "clerk key nonce action");
 NAMES(CloseWindow, "close_window window");
 NAMES(ShowWindow, "show_window window first_member");
 NAMES(ShowMember, "show_member member");
 NAMES(ShowGateway, "show_gateway gateway");
-NAMES(FindKey, "find_key key other_than");
+NAMES(FindKey, "find_key key other_than wanted_for");
 
 NAMES(GatewayResult, "result disposition admissions position calls reads");
 NAMES(CallResult, "result disposition id position count time verdict verdicts filled_in");
@@ -111,7 +111,7 @@ NAMES(OperatorResult, "result disposition verdict position next_serial first_acc
 NAMES(std::monostate, "none");
 NAMES(WindowReport, "window state members totals first_entry");
 NAMES(MemberTotals, "totals member totals");
-NAMES(GatewayReport, "gateway member key revoked admissions last_stop gateway");
+NAMES(GatewayReport, "gateway member key revoked admissions last_stop gateway stopped");
 
 template <class T>
 std::string name_of() {

@@ -512,6 +512,36 @@ TEST_F(LedgerCases, AStopAlsoHoldsAGatewayThatANumberedOrderRevoked) {
   EXPECT_EQ(order(AdmitGateway{4, 1, {44}}), invalid);
 }
 
+TEST_F(LedgerCases, AStopThatNamesTheOneInForceVoidsWhatWasSignedToLiftThat) {
+  const Position stop = test.stop(StopGateway{4, 0}).position;
+  const OperatorResult renewed = test.stop(StopGateway{4, 0, stop});
+  EXPECT_EQ(renewed.disposition, Disposition::executed);
+  EXPECT_EQ(test.stop(StopGateway{4, 0, stop}).disposition, Disposition::already);
+  EXPECT_EQ(order(ReadmitGateway{{4, 1, {44}}, stop}), invalid);
+  EXPECT_EQ(order(ReadmitGateway{{4, 1, {44}}, renewed.position}), ok);
+  EXPECT_EQ(test.stop(StopGateway{4, 0, renewed.position}).disposition, Disposition::undone);
+
+  const Position suspension = test.stop(SuspendMember{1, 0}).position;
+  const Position again = test.stop(SuspendMember{1, 0, suspension}).position;
+  EXPECT_EQ(test.stop(SuspendMember{1, 0, suspension}).disposition, Disposition::already);
+  EXPECT_EQ(order(ResumeMember{1, suspension}), invalid);
+  EXPECT_EQ(order(ResumeMember{1, again}), ok);
+}
+
+TEST_F(LedgerCases, AStopCoversEveryGatewayThatHasTheKey) {
+  const PublicKey key = TestLedger::public_key(4);
+  EXPECT_EQ(order(AdmitGateway{6, 1, key}), ok);
+  EXPECT_EQ(order(AdmitGateway{7, 1, key}), ok);
+  EXPECT_EQ(order(AdmitGateway{7, 1, {77}}), ok);
+  EXPECT_EQ(test.clerk(FindKey{key, 1, 8}).disposition, Disposition::invalid);
+  const Position stop = test.stop(StopGateway{4, 0}).position;
+  EXPECT_EQ(stop, test.state().books()[4].last_stop);
+  EXPECT_FALSE(test.state().gateway(6));
+  EXPECT_TRUE(test.state().gateway(7));
+  EXPECT_EQ(order(AdmitGateway{6, 1, key}), invalid);
+  EXPECT_EQ(test.clerk(FindKey{key, 1, 8}).disposition, Disposition::executed);
+}
+
 TEST_F(LedgerCases, TheClerkFindsAKeyThatAnotherMemberHasOrHad) {
   const auto holder = [&](const PublicKey& key, MemberId other_than) {
     const OperatorResult result = test.clerk(FindKey{key, other_than});
