@@ -32,8 +32,10 @@ Expected<> check_gateway_key(const AdmitGateway& admit, const Genesis& genesis,
       return taken(gateway, member);
   }
   if (holder && holder->member == admit.institution) {
-    return failure("that key was admitted for gateway {}, which a stop order has revoked, so it may be stolen. Have the member make a new one",
-                   holder->gateway);
+    return failure(
+        "that key was admitted for gateway {}, which a stop order has revoked, so it may be stolen. Have the "
+        "member make a new one",
+        holder->gateway);
   }
   if (holder) return taken(holder->gateway, holder->member);
   return {};

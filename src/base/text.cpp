@@ -13,7 +13,8 @@ std::string_view without_mark(std::string_view text) {
   return text.substr(text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0);
 }
 
-// In UTF-16 every other byte of ASCII is zero. A key has a zero only by chance, and must never be saved as text.
+// In UTF-16 every other byte of ASCII is zero. A key has a zero only by chance, and must never be saved as
+// text.
 bool looks_like_utf16(ByteView bytes) {
   std::array<std::size_t, 2> zeros{};
   for (std::size_t index = 0; index < bytes.size(); ++index) zeros.at(index % 2) += bytes[index] == 0 ? 1 : 0;
@@ -26,7 +27,8 @@ bool looks_like_utf16(ByteView bytes) {
 Expected<std::string_view> as_text(ByteView bytes) {
   if (std::ranges::count(bytes, 0) > 0) {
     if (looks_like_utf16(bytes)) return failure("is not UTF-8 text: if it is UTF-16, save it as UTF-8");
-    return failure("is not UTF-8 text, and may be a key or another binary file: check that it is the right one");
+    return failure(
+        "is not UTF-8 text, and may be a key or another binary file: check that it is the right one");
   }
   return without_mark({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }

@@ -273,7 +273,8 @@ Action suspend_member_command(CLI::App& command) {
         return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<Matter> {
           const auto reading = must_exist(desk.member(*member), "institution", *member, desk, output);
           KEELHOLD_TRY(reading);
-          return StopMotion{SuspendMember{*member, reading->resumptions, reading->suspension.value_or(no_position)}};
+          return StopMotion{
+              SuspendMember{*member, reading->resumptions, reading->suspension.value_or(no_position)}};
         });
       });
 }
@@ -290,7 +291,8 @@ Action revoke_gateway_command(CLI::App& command) {
                            const auto report =
                                must_exist(desk.gateway(*gateway), "gateway", *gateway, desk, output);
                            KEELHOLD_TRY(report);
-                           return StopMotion{StopGateway{*gateway, report->admissions, report->stopped ? report->last_stop : no_position}};
+                           return StopMotion{StopGateway{*gateway, report->admissions,
+                                                         report->stopped ? report->last_stop : no_position}};
                          });
                        });
 }

@@ -113,7 +113,8 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
 
   const bool is_verdict = is_final(answer.status) && answer.status != PayStatus::other_form;
   if (is_verdict && (!given_key || is_noted)) forget_once_told();
-  if (known_key && !given_key && answer.status != PayStatus::may_mean_another) return refuse_to_repeat(key, answer);
+  if (known_key && !given_key && answer.status != PayStatus::may_mean_another)
+    return refuse_to_repeat(key, answer);
   const bool cancels = std::holds_alternative<CancelKey>(operation_);
   if (answer.status == (cancels ? PayStatus::discarded : PayStatus::decided)) return report(answer.result);
   if (answer.status == PayStatus::already_decided) {
@@ -126,13 +127,18 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
   }
   if (answer.status == PayStatus::may_mean_another) {
     describe(key, "unknown");
-    return failure("this run sent nothing: id {0} is older than a recovery, which may have given its position or account to another. "
-                   "Check that number, and give the id up with `keelhold cancel --gateway {1} --id {0}`", key, book_);
+    return failure(
+        "this run sent nothing: id {0} is older than a recovery, which may have given its position or "
+        "account to another. "
+        "Check that number, and give the id up with `keelhold cancel --gateway {1} --id {0}`",
+        key, book_);
   }
   if (answer.status == PayStatus::other_form) {
     describe(key, "unknown");
     return failure(
-        "id {} was first sent in another case, or in quotation marks, and may have paid: repeat it in that form", key);
+        "id {} was first sent in another case, or in quotation marks, and may have paid: repeat it in that "
+        "form",
+        key);
   }
   if (answer.status == PayStatus::discarded) {
     describe(key, "discarded");
@@ -168,7 +174,9 @@ Expected<> CallRun::report_earlier(const std::string& name, std::string_view out
   std::string_view advice = "It moved nothing, so you may run this again";
   if (outcome == "ok") advice = "Run this again only if you mean a second payment";
   if (outcome == "id_conflict")
-    advice = "That id was sent with other contents, and may have paid, so see the statement before you run this again";
+    advice =
+        "That id was sent with other contents, and may have paid, so see the statement before you run this "
+        "again";
   if (outcome == "unknown") advice = "Run this again to learn its outcome";
   output_.json = {{"gateway", book_}, {"earlier", {{"id", name}, {"outcome", outcome}}}};
   return failure(
@@ -222,8 +230,10 @@ Expected<> CallRun::ask_about(const std::string& name, const TransferName& told)
   }
   describe(name, "id_conflict");
   output_.json["position"] = found->position;
-  return failure("id {} belongs to another transfer, at journal position {}, which may have paid; this run moved nothing",
-                 told.number, found->position);
+  return failure(
+      "id {} belongs to another transfer, at journal position {}, which may have paid; this run moved "
+      "nothing",
+      told.number, found->position);
 }
 
 void CallRun::describe(const std::string& name, std::string_view outcome) {

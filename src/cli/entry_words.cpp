@@ -56,8 +56,9 @@ std::string in_words(MemberId member, const PageEntry& event) {
 std::string in_words(const Entry& entry) {
   const EntryType type = entry.type();
   if (type == EntryType::void_ids && shows_id(entry)) {
-    return fmt::format("Gateway {}'s {} ids from {} on are void. A payment that had one may have been made under another.", entry.first.book,
-                       entry.amount, entry.first.id);
+    return fmt::format(
+        "Gateway {}'s {} ids from {} on are void. A payment that had one may have been made under another.",
+        entry.first.book, entry.amount, entry.first.id);
   }
   const bool pays =
       type == EntryType::transfer || type == EntryType::capture || type == EntryType::return_payment;

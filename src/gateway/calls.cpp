@@ -84,9 +84,10 @@ HttpResponse response_to(const PendingCall& call, const PayAnswer& answer) {
     case PayStatus::already_decided:
       return refusal({problems::already_decided, "Repeat the original request to learn its verdict."});
     case PayStatus::other_form:
-      return refusal({problems::bad_key,
-                      "This key was first sent in another form: with or without quotation marks, or as a UUID in "
-                      "another case. It may have paid, so repeat it in that form to learn its verdict."});
+      return refusal(
+          {problems::bad_key,
+           "This key was first sent in another form: with or without quotation marks, or as a UUID in "
+           "another case. It may have paid, so repeat it in that form to learn its verdict."});
     case PayStatus::malformed:
       return refusal({problems::bad_field, "Send less in one request.", "#"});
     case PayStatus::not_ready:
@@ -104,9 +105,11 @@ HttpResponse response_to(const PendingCall& call, const PayAnswer& answer) {
     case PayStatus::not_admitted:
       return ask_to_retry(problems::unavailable, "The cluster does not admit this gateway's key");
     case PayStatus::may_mean_another:
-      return refusal({problems::reused_number,
-                      "It names a position or an account that was given out after a recovery, and its key may be older. Check what "
-                      "that number means now. Then cancel this key, and if that says `discarded`, use a new UUIDv7."});
+      return refusal(
+          {problems::reused_number,
+           "It names a position or an account that was given out after a recovery, and its key may be older. "
+           "Check what "
+           "that number means now. Then cancel this key, and if that says `discarded`, use a new UUIDv7."});
     case PayStatus::wrong_book:
       return backend.failed(ReadError::wrong_book);
     case PayStatus::unknown:
@@ -137,7 +140,8 @@ void pay(const SharedCall& call, const Book& book) {
   });
 }
 
-// Only a recovery changes the original, and the payer guards against that. So a retry at any gateway is completed to the same call.
+// Only a recovery changes the original, and the payer guards against that. So a retry at any gateway is
+// completed to the same call.
 void complete_and_pay_return(const SharedCall& call, const Book& book) {
   Gateway& gateway = call->exchange.backend.gateway;
   auto go_on = [call, &book, &gateway, admissions = book.payer.admissions()](ReadReply<ReturnPayment> whole) {

@@ -30,9 +30,9 @@ void check_books(const Exchange& exchange, std::vector<BookId> ids, Position pos
     const auto conclude = [=](bool has_caught_up) {
       if (has_caught_up && (*book)->payer.is_warm() && !(*book)->payer.refusal())
         return check_books(exchange, ids, position);
-      exchange.respond(
-          refusal({problems::unavailable,
-                   fmt::format("Book {} is still being read. Until then, only a recent UUIDv7 may pay in it.", id)}));
+      exchange.respond(refusal(
+          {problems::unavailable,
+           fmt::format("Book {} is still being read. Until then, only a recent UUIDv7 may pay in it.", id)}));
     };
     const auto go_on = [=](const OrProblem<>& usable) {
       if (!usable) return exchange.respond(refusal(usable.error()));

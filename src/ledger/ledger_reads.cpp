@@ -41,9 +41,10 @@ ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadBook& r
   if (read.book >= state.books().size()) return DeclinedRead{Verdict::invalid};
   if (!may_use_book(state, asker, read.book)) return DeclinedRead{Verdict::forbidden};
   const BookRow book = state.books()[read.book];
-  return BookReading{book.last_id,    book.dropped_to,
-                     book.format1,    state.counters().format1_ended,
-                     book.admissions, state.counters().block_set_back_from, state.counters().reused};
+  return BookReading{book.last_id,           book.dropped_to,
+                     book.format1,           state.counters().format1_ended,
+                     book.admissions,        state.counters().block_set_back_from,
+                     state.counters().reused};
 }
 
 ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadWindow& read) {

@@ -118,8 +118,8 @@ bool LedgerReplay::redo_revocation(const Entry& entry) {
 
 bool LedgerReplay::redo_suspension(const Entry& entry) {
   const MemberRow* member = writer_.state().find_member(std::get<tail::Suspension>(entry.tail).member);
-  return member != nullptr &&
-         writer_.write_stop(SuspendMember{member->id, member->resumptions, member->suspension}) == Disposition::executed;
+  return member != nullptr && writer_.write_stop(SuspendMember{member->id, member->resumptions,
+                                                               member->suspension}) == Disposition::executed;
 }
 
 bool LedgerReplay::redo_numbered(const NumberedAction& action, Time agreed) {

@@ -74,7 +74,8 @@ std::optional<AdmittedGateway> LedgerState::gateway(GatewayId gateway) const {
 
 std::vector<GatewayId> LedgerState::holders_of(const PublicKey& key) const {
   std::vector<GatewayId> holders;
-  for (auto next = key_holders_.lower_bound({key, 0}); next != key_holders_.end() && next->first == key; ++next)
+  for (auto next = key_holders_.lower_bound({key, 0}); next != key_holders_.end() && next->first == key;
+       ++next)
     holders.push_back(next->second);
   return holders;
 }

@@ -7,9 +7,9 @@
 #include "ledger/call_ring.hpp"
 #include "ledger/format1_state.hpp"
 #include "ledger/indexed_table.hpp"
+#include "protocol/command_result.hpp"
 #include "protocol/entry.hpp"
 #include "protocol/operator_command.hpp"
-#include "protocol/command_result.hpp"
 
 namespace keelhold {
 

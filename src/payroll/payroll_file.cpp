@@ -111,9 +111,12 @@ class RowReader {
     if (row_.cells.size() < width && !row_.has_line_end)
       return failure("the file ends within it, and may have been cut short");
     for (const std::size_t column : row_.of_several_lines) {
-      if (std::cmp_less(std::ranges::count(row_.cells[column], header_.separator) + 1, row_.cells.size())) continue;
-      return failure("{} may be further rows, between two stray quotation marks or ditto marks: remove those, or the cell's line breaks",
-                     in_quotes(row_.cells[column]));
+      if (std::cmp_less(std::ranges::count(row_.cells[column], header_.separator) + 1, row_.cells.size()))
+        continue;
+      return failure(
+          "{} may be further rows, between two stray quotation marks or ditto marks: remove those, or the "
+          "cell's line breaks",
+          in_quotes(row_.cells[column]));
     }
     // A text such as "Invoice total" is no label.
     const auto is_label = [&](const std::string& text) {
@@ -145,7 +148,8 @@ class RowReader {
   // Its amount and the next cell, if they could be one number that a comma has cut in two.
   std::optional<std::string> split_amount() const {
     const std::size_t next = header_.columns.find(amount)->second + 1;
-    if (header_.separator != ',' || next >= row_.cells.size() || row_.cells[next].empty()) return std::nullopt;
+    if (header_.separator != ',' || next >= row_.cells.size() || row_.cells[next].empty())
+      return std::nullopt;
     const std::string& rest = row_.cells[next];
     std::string joined = fmt::format("{},{}", cell(amount), rest);
     const bool is_group = rest.size() <= 3 && parse_whole_number(rest);
@@ -242,10 +246,14 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
     file.rows.push_back({row.number, std::move(*transfer)});
   };
   KEELHOLD_TRY(read_csv(text, header->separator, add));
-  for (const std::size_t column : unheaded) file.ignored_columns.push_back(fmt::format("column {}", column + 1));
+  for (const std::size_t column : unheaded)
+    file.ignored_columns.push_back(fmt::format("column {}", column + 1));
   if (!has_spare_cell) return file;
   for (const auto& [number, joined] : split_amounts) {
-    file.bad_rows.push_back({number, fmt::format("{} may be one amount: put it in quotation marks, or give every row a cell for each heading, and every column a heading", in_quotes(joined))});
+    file.bad_rows.push_back(
+        {number, fmt::format("{} may be one amount: put it in quotation marks, or give every row a cell for "
+                             "each heading, and every column a heading",
+                             in_quotes(joined))});
   }
   return file;
 }

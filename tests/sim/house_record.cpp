@@ -31,8 +31,8 @@ class House {
   bool shares_key(const Entry& entry, const StopAction& action) const {
     const auto* named = std::get_if<StopGateway>(&action);
     const auto* other = std::get_if<tail::Revocation>(&entry.tail);
-    return named != nullptr && other != nullptr && keys_.contains(named->gateway) && keys_.contains(other->gateway) &&
-           keys_.at(named->gateway) == keys_.at(other->gateway);
+    return named != nullptr && other != nullptr && keys_.contains(named->gateway) &&
+           keys_.contains(other->gateway) && keys_.at(named->gateway) == keys_.at(other->gateway);
   }
 
   Disposition answer_to_closing(WindowNumber window) const {
@@ -128,7 +128,8 @@ Expected<> check_causes(const Opening& opening, const HouseRecord& record, Journ
     const Entry& entry = journal[position];
     const auto stops = [&](const StopAction& action) {
       const House house(opening, journal.first(position));
-      return (is_entry_of(entry, action) || house.shares_key(entry, action)) && house.answer_to(action) == Disposition::executed;
+      return (is_entry_of(entry, action) || house.shares_key(entry, action)) &&
+             house.answer_to(action) == Disposition::executed;
     };
     const bool is_stop = serial_of(entry) == 0 &&
                          (entry.type() == EntryType::suspension || entry.type() == EntryType::revocation);

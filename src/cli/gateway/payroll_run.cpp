@@ -92,9 +92,12 @@ Expected<> PayrollRun::pay(const std::function<void()>& on_progress) {
     const PayAnswer answer = await(awaited).value_or(PayAnswer{});
     KEELHOLD_ASSERT(answer.status != PayStatus::malformed);
     if (answer.status == PayStatus::may_mean_another) {
-      return failure("a batch was not sent, since a recovery may have given accounts from {} on to others. Check those rows, give each "
-                     "a credit_member, and run this again with the same --name. To pay from such an account, use `keelhold transfer`",
-                     payer_.book()->reused.first_account);
+      return failure(
+          "a batch was not sent, since a recovery may have given accounts from {} on to others. Check those "
+          "rows, give each "
+          "a credit_member, and run this again with the same --name. To pay from such an account, use "
+          "`keelhold transfer`",
+          payer_.book()->reused.first_account);
     }
     if (!is_final(answer.status)) {
       return failure(

@@ -34,16 +34,18 @@ bool is_cancellation(const std::vector<CallOperation>& operations) {
 bool names_any(const CallOperation& operation, const ReusedNumbers& reused) {
   // Naming the payee's member at least keeps the money from another member's customer.
   const auto of_transfer = [&](const MakeTransfer& transfer) {
-    return transfer.debit >= reused.first_account || (transfer.credit >= reused.first_account && !transfer.details.credit_member);
+    return transfer.debit >= reused.first_account ||
+           (transfer.credit >= reused.first_account && !transfer.details.credit_member);
   };
-  return std::visit(Overloaded{of_transfer, [&](const PlaceHold& hold) { return of_transfer(hold.transfer); },
-                               [&](const CaptureHold& capture) { return capture.hold >= reused.first_position; },
-                               [&](const VoidHold& voided) { return voided.hold >= reused.first_position; },
-                               [&](const ReturnPayment& back) { return back.details.original >= reused.first_position; },
-                               [&](const SetAccountState& change) { return change.account >= reused.first_account; },
-                               [](const OpenOwnAccounts& /*opening*/) { return false; },
-                               [](const CancelKey& /*cancel*/) { return false; }},
-                    operation);
+  return std::visit(
+      Overloaded{of_transfer, [&](const PlaceHold& hold) { return of_transfer(hold.transfer); },
+                 [&](const CaptureHold& capture) { return capture.hold >= reused.first_position; },
+                 [&](const VoidHold& voided) { return voided.hold >= reused.first_position; },
+                 [&](const ReturnPayment& back) { return back.details.original >= reused.first_position; },
+                 [&](const SetAccountState& change) { return change.account >= reused.first_account; },
+                 [](const OpenOwnAccounts& /*opening*/) { return false; },
+                 [](const CancelKey& /*cancel*/) { return false; }},
+      operation);
 }
 
 }  // namespace
@@ -53,8 +55,10 @@ BookPayer::CachedBook::CachedBook(Runtime& runtime, LedgerLink& link, Files* fil
     : cache(runtime, options.has_only_new_keys ? book.last_id : book.format1.last_id, book.last_id, time),
       reader(runtime, link, cache, options.book) {
   if (files == nullptr) return;
-  keeper = std::make_unique<KeyFileKeeper>(runtime, *files, link, cache,
-      KeyFileHeader{.ledger = options.ledger, .book = options.book, .cluster = options.cluster}, options.files);
+  keeper = std::make_unique<KeyFileKeeper>(
+      runtime, *files, link, cache,
+      KeyFileHeader{.ledger = options.ledger, .book = options.book, .cluster = options.cluster},
+      options.files);
 }
 
 BookPayer::BookPayer(Runtime& runtime, LedgerLink& link, Files* files, const PayerOptions& options)
@@ -199,7 +203,8 @@ Time BookPayer::pass_missing_history(bool is_reading_back) {
   const Time go_on = reading_on_.end(cache.end() < forgotten, cache.end(), now + reading_on_timeout);
   if (now < std::min(go_back, go_on)) return std::min(go_back, go_on);
   if (now >= go_on) {
-    runtime_.warn("book {} cannot be read after id {}: until it can, only a later UUIDv7 pays in it", options_.book, cache.end());
+    runtime_.warn("book {} cannot be read after id {}: until it can, only a later UUIDv7 pays in it",
+                  options_.book, cache.end());
     cache.restart(book_->last_id, ledger_time_);
   } else if (forgotten == cache.floor()) {
     cache.restart(forgotten, {});
@@ -263,11 +268,13 @@ bool BookPayer::try_search(PrefixSearch& search) {
       return searches_.push_back(search);
     }
     if (!look_up->search.found) return search.waiter->tell(tl::unexpected(ReadError::not_found));
-    fetcher_.fetch(*look_up->search.found, 1,
-                   [by_prefix, waiter = search.waiter](std::optional<RecordedCall> call) {
-                     if (call && by_prefix.matches(call->key)) return waiter->tell(std::move(*call));
-                     waiter->tell(tl::unexpected(ReadError::unavailable));
-                   }, [waiter = search.waiter] { return !waiter->is_waiting(); });
+    fetcher_.fetch(
+        *look_up->search.found, 1,
+        [by_prefix, waiter = search.waiter](std::optional<RecordedCall> call) {
+          if (call && by_prefix.matches(call->key)) return waiter->tell(std::move(*call));
+          waiter->tell(tl::unexpected(ReadError::unavailable));
+        },
+        [waiter = search.waiter] { return !waiter->is_waiting(); });
   };
   disk_look_ups_.push_back({cached_->cache.look_up(by_prefix), std::move(fetch_call)});
   return true;
@@ -322,7 +329,8 @@ bool BookPayer::may_mean_another(const PendingKey& key, const Attempt& attempt) 
   if (options_.has_only_new_keys || !reused.matter_at(clock())) return false;
   const Time running = reused.since == Time{} ? first_met_ : std::min(first_met_, reused.since);
   if (key.not_before + max_key_lead + key_date_slack >= running) return false;
-  return std::ranges::any_of(attempt.operations, [&](const CallOperation& one) { return names_any(one, reused); });
+  return std::ranges::any_of(attempt.operations,
+                             [&](const CallOperation& one) { return names_any(one, reused); });
 }
 
 // Of format 3.

@@ -32,12 +32,12 @@ enum class PayStatus : u8 {
   malformed,        // it fails is_well_formed(), or is too long for one command
 
   // None of these says that the key is unused. The caller repeats the request, here or at another gateway.
-  unknown,       // the deadline passed, or the gateway was admitted anew
-  not_ready,     // the cluster has not answered yet, or the cache did not reach back far enough in time
-  busy,          // too much is waiting
-  dated_ahead,   // a UUIDv7 whose date is over max_key_lead ahead, by this clock or the ledger's
-  not_admitted,  // this gateway is revoked, or has another signing key
-  wrong_book,    // the book is unknown, closed, or another member's
+  unknown,           // the deadline passed, or the gateway was admitted anew
+  not_ready,         // the cluster has not answered yet, or the cache did not reach back far enough in time
+  busy,              // too much is waiting
+  dated_ahead,       // a UUIDv7 whose date is over max_key_lead ahead, by this clock or the ledger's
+  not_admitted,      // this gateway is revoked, or has another signing key
+  wrong_book,        // the book is unknown, closed, or another member's
   may_mean_another,  // it may be from before a recovery, and names one of the ReusedNumbers
 };
 

@@ -36,7 +36,9 @@ void record(const PageEntry& proved, RecordedCall& call) {
 }  // namespace
 
 void CallFetcher::fetch(TransferId id, std::size_t count, OnCall done, LedgerLink::GivesUp gives_up) {
-  waiting_.emplace(id, Wanted{.next = id, .last = id + count - 1, .done = std::move(done), .gives_up = std::move(gives_up)});
+  waiting_.emplace(
+      id,
+      Wanted{.next = id, .last = id + count - 1, .done = std::move(done), .gives_up = std::move(gives_up)});
 }
 
 Time CallFetcher::poll(Time now) {

@@ -25,7 +25,8 @@ class CallFetcher {
   CallFetcher(const CallFetcher&) = delete;
   CallFetcher& operator=(const CallFetcher&) = delete;
 
-  // `id` must exist. `count` is a guess at the call's size, at least 1. Once `gives_up` has said so, `done` never runs.
+  // `id` must exist. `count` is a guess at the call's size, at least 1. Once `gives_up` has said so, `done`
+  // never runs.
   void fetch(TransferId id, std::size_t count, OnCall done, LedgerLink::GivesUp gives_up);
   // Returns when to call it again.
   Time poll(Time now);
@@ -46,7 +47,8 @@ class CallFetcher {
   BookId book_;
   std::multimap<TransferId, Wanted> waiting_;  // by `next`
   TransferId sweep_ = 0;                       // pages go round the book from here, so that no call starves
-  // When each page in flight is overdue, by its number. One that is overdue may never come, and is not counted.
+  // When each page in flight is overdue, by its number. One that is overdue may never come, and is not
+  // counted.
   std::map<u64, Time> in_flight_;
   u64 pages_ = 0;
 };

@@ -19,7 +19,8 @@ struct Trailer {
   Digest checksum{};
 };
 
-// Seven of the filter's bits. The keys of one page share their first bytes, so these come from the stem's last.
+// Seven of the filter's bits. The keys of one page share their first bytes, so these come from the stem's
+// last.
 template <std::size_t filter_bytes>
 std::array<std::size_t, 7> filter_bits(const KeyDigest& key, const std::array<u8, filter_bytes>& /*filter*/) {
   const auto words = std::bit_cast<std::array<u32, 4>>(key);

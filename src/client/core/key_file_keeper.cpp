@@ -106,7 +106,8 @@ void KeyFileKeeper::hash_journal(TransferId id, std::function<void(const Digest&
   link_.fetch({owner_.book, id - 1}, 1, [done = std::move(done)](const EntryPage& page) {
     const PageEntry& entry = page.entries.front();
     const auto earlier = page.proof.begin() + std::popcount(entry.position);
-    done(digest_of(JournalPrefix{{page.proof.begin(), earlier}, view_leaf(entry.view)}), entry.view.head.time);
+    done(digest_of(JournalPrefix{{page.proof.begin(), earlier}, view_leaf(entry.view)}),
+         entry.view.head.time);
   });
 }
 
@@ -167,8 +168,8 @@ void KeyFileKeeper::load() {
 
 void KeyFileKeeper::on_opened(const Listed& listed, const Expected<KeyFile::Shared>& file) {
   const auto is_as_named = [&](const KeyFileHeader& header) {
-    return header.ledger == owner_.ledger && header.book == owner_.book && header.span.after == listed.after &&
-           header.span.last == listed.last;
+    return header.ledger == owner_.ledger && header.book == owner_.book &&
+           header.span.after == listed.after && header.span.last == listed.last;
   };
   if (!file || !is_as_named((*file)->header())) {
     is_loading_ = false;
@@ -184,7 +185,8 @@ void KeyFileKeeper::on_opened(const Listed& listed, const Expected<KeyFile::Shar
     // A file that has not asked for its proof is then loaded anew.
     if (std::exchange(unproved_, nullptr)) is_loading_ = false;
     const KeyFileHeader& header = opened->header();
-    if (header.is_draft() ? !is_of_this_cluster || of_entry != header.span.newest : journal != header.journal) {
+    if (header.is_draft() ? !is_of_this_cluster || of_entry != header.span.newest
+                          : journal != header.journal) {
       return reject(opened, Error{opened->name() + " may have entries that the journal has lost"});
     }
     cache_.prepend(opened);
@@ -205,36 +207,42 @@ void KeyFileKeeper::save() {
       std::ranges::find_if(cache_.parts(), [](const KeyPart& one) { return one.table && one.is_sealed; });
   if (part == cache_.parts().end()) return;
   is_saving_ = true;
-  hash_journal(part->span.last, [this, span = part->span, table = part->table](const Digest& journal, Time /*of_entry*/) {
-    const KeyFileHeader header = header_for(span, journal);
-    const std::string name = new_name(span);
-    runtime_.run(
-        Queue::bulk_write,
-        [&files = files_, name, header, table] {
-          return KeyFile::write(files, name, header, table->records());
-        },
-        [this, name, table](const Expected<KeyFile::Shared>& file) {
-          is_saving_ = false;
-          if (file) cache_.replace(table, *file);
-          if (file && drafts_.contains(table)) to_remove_.push_back(drafts_.extract(table).mapped().name);
-          after_writing(file, name);
-        });
-  });
+  hash_journal(part->span.last,
+               [this, span = part->span, table = part->table](const Digest& journal, Time /*of_entry*/) {
+                 const KeyFileHeader header = header_for(span, journal);
+                 const std::string name = new_name(span);
+                 runtime_.run(
+                     Queue::bulk_write,
+                     [&files = files_, name, header, table] {
+                       return KeyFile::write(files, name, header, table->records());
+                     },
+                     [this, name, table](const Expected<KeyFile::Shared>& file) {
+                       is_saving_ = false;
+                       if (file) cache_.replace(table, *file);
+                       if (file && drafts_.contains(table))
+                         to_remove_.push_back(drafts_.extract(table).mapped().name);
+                       after_writing(file, name);
+                     });
+               });
 }
 
 void KeyFileKeeper::save_draft() {
   const auto& parts = cache_.parts();
-  std::erase_if(drafts_, [&](const auto& draft) { return std::ranges::count(parts, draft.first, &KeyPart::table) == 0; });
+  std::erase_if(drafts_, [&](const auto& draft) {
+    return std::ranges::count(parts, draft.first, &KeyPart::table) == 0;
+  });
   const auto part = std::ranges::find_if(parts.rbegin(), parts.rend(), [&](const KeyPart& one) {
     if (!one.table || one.span.after == one.span.last) return false;
     const auto draft = drafts_.find(one.table);
-    return draft == drafts_.end() || draft->second.after != one.span.after || draft->second.last != one.span.last;
+    return draft == drafts_.end() || draft->second.after != one.span.after ||
+           draft->second.last != one.span.last;
   });
   if (part == parts.rend()) return;
   const std::string name = new_name(part->span);
   const Listed previous = std::exchange(drafts_[part->table], {name, part->span.after, part->span.last});
   next_draft_ = never;
-  auto work = [&files = files_, name, previous, header = header_for(part->span, {}), records = part->table->records()] {
+  auto work = [&files = files_, name, previous, header = header_for(part->span, {}),
+               records = part->table->records()] {
     const bool is_written = KeyFile::write(files, name, header, records).has_value();
     if (!is_written) std::ignore = files.remove(name + std::string(partial_suffix));
     if (is_written && !previous.name.empty()) std::ignore = files.remove(previous.name);
