@@ -101,6 +101,26 @@ TEST_F(Feed, CallersThatWaitShareOneQueryAndHearAtOnce) {
   EXPECT_EQ(told, 200U);
 }
 
+TEST_F(Feed, AWaitForNewsHoldsUpNoQueryBehindThoseForLostHistory) {
+  receive(20);
+  std::optional<bool> is_paid;
+  ASSERT_TRUE(gateway().transfer(std::vector(20, Payment{0, 1, 1}), never,
+                                 [&](auto /*replies*/) { is_paid = true; }));
+  await(is_paid);
+  for (Seat seat = 0; seat < 4; ++seat) {
+    tamper_with_pages(seat, [](EntryPage& page) {
+      page.entries.clear();
+      return true;
+    });
+  }
+  for (Position position = 0; position < 20; ++position)
+    gateway()->entry_at(position, never, [](const auto& /*lost*/) {});
+  run_for(20s);
+  gateway()->events({40}, 10, in(30s), in(40s), [](const auto& /*page*/) {});
+  run_for(1s);
+  EXPECT_TRUE(ask<AccountReply>(&Gateway::statement, 0, 1, in(3s)));
+}
+
 TEST_F(Feed, SaysThatThereWasNothingOnlyOnAnOrderedRead) {
   EXPECT_TRUE(events({}, 10, 3s).value().entries.empty());
   service.scheduler.after(2s, [this] { service.is_stalled = true; });
