@@ -51,6 +51,8 @@ void Payroll::take_earlier(const RecordedCall& call) {
   KEELHOLD_ASSERT(batch_.empty());
   for (std::size_t index = 0; index < call.operations.size(); ++index) {
     const auto* transfer = std::get_if<MakeTransfer>(&call.operations[index]);
+    if (transfer != nullptr && call.result.verdict_of(index) != Verdict::ok)
+      declined_.insert(encode(*transfer));
     if (transfer == nullptr || call.result.verdict_of(index) != Verdict::ok) continue;
     record(strays_.emplace_back(PayrollRow{0, *transfer}), RowStatus::already_paid, call.result, index);
     ++progress_;
@@ -60,10 +62,11 @@ void Payroll::take_earlier(const RecordedCall& call) {
 
 // Returns how many strays got a row. Equal ones pair off in order.
 template <class Project>
-std::size_t Payroll::match_by(Project project) {
+std::size_t Payroll::match_by(Project project, const std::set<Bytes>& left_out) {
   if (strays_.empty()) return 0;
   std::vector<PayrollRow*> open;
   for (PayrollRow& row : rows_) {
+    if (!left_out.empty() && left_out.contains(encode(row.transfer))) continue;
     if (row.status == RowStatus::unpaid || row.status == RowStatus::declined) open.push_back(&row);
   }
   std::vector<PayrollRow*> paid;
@@ -91,7 +94,8 @@ void Payroll::match() {
     return std::tie(one.credit, one.amount, one.debit, one.reference, one.details.end_to_end_id,
                     one.details.remittance);
   });
-  reworded_ += match_by([](const MakeTransfer& one) { return std::tie(one.credit, one.amount, one.debit); });
+  reworded_ += match_by([](const MakeTransfer& one) { return std::tie(one.credit, one.amount, one.debit); },
+                        declined_);
 }
 
 std::vector<CallOperation> Payroll::begin_batch() {

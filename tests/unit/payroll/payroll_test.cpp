@@ -100,6 +100,17 @@ TEST(Payroll, AChangeToAPaidRowPaysNothingAgain) {
   EXPECT_EQ(chain.received, paid);
 }
 
+TEST(Payroll, ADeclinedRowIsNotTakenForItsPaidTwin) {
+  Chain chain;
+  chain.run({row(1, 5, "invoice 1")});
+  chain.execute(1, {row(1, 5, "invoice 2").transfer}, Verdict::insufficient_funds);
+  const Payroll alone = chain.run({row(1, 5, "invoice 2")});
+  EXPECT_EQ(alone.rows().front().status, RowStatus::unpaid);
+  EXPECT_EQ(alone.strays().size(), 1);
+  chain.run({row(1, 5, "invoice 1"), row(1, 5, "invoice 2")});
+  EXPECT_EQ(chain.received[1], 10);
+}
+
 TEST(Payroll, AnAddedRowIsPaidWithItsOwnText) {
   Chain chain;
   chain.run({row(1, 5, "salary")});
