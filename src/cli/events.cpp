@@ -55,14 +55,16 @@ Expected<> run(const EventsOptions& options, Output& output) {
   u64 left = options.count.value_or(output.as_json ? PageQuery::max_entries : ~u64{0});
   while (left > 0) {
     const auto limit = static_cast<u16>(std::min<u64>(left, PageQuery::max_entries));
-    const Time wait_until = (*acting)->client.now() + (options.follows ? follow_wait : 0s);
+    const Time wait_until =
+        (*acting)->client.now() + (options.follows ? std::min(follow_wait, 3 * options.timeout()) : 0s);
     const auto page = (*acting)->await<FeedEvents>([&](auto done) {
       gateway.events(*cursor, limit, wait_until, wait_until + options.timeout(), std::move(done));
     });
     if (!page) {
       const std::string why = fmt::format("cannot read the feed after {}: {}", to_string(*cursor),
                                           explain(page.error(), gateway));
-      if (!options.follows || page.error() != ReadError::unavailable) return failure("{}", why);
+      if (!options.follows || page.error() != ReadError::unavailable || gateway.router().is_key_refused())
+        return failure("{}", why);
       (*acting)->client.loop().warn("{}; trying again", why);
       continue;
     }

@@ -116,6 +116,10 @@ bool Router::are_payments_refused() const {
   });
 }
 
+bool Router::is_key_refused() const {
+  return key_refused_by_.count() >= trust_.cluster().weak_quorum();
+}
+
 std::string_view Router::trouble() const {
   if (pool_.routes().empty()) return "no open door was found";
   if (last_refusal_ == RefusalReason::not_admitted) return "doors say that the key is not admitted";
@@ -212,6 +216,7 @@ void Router::finish(Requests::iterator request, const Answer& answer) {
   (finished.route ? in_flight_ : waiting_).erase(request);
   if (finished.route) operations_in_flight_ -= finished.operations;
   if (finished.refused_by.any()) --refused_payments_;
+  key_refused_by_.reset();
   if (has_passed) {
     passing_.reset();
   } else {
@@ -229,6 +234,7 @@ void Router::on_refusal(DoorId door, const Refusal& refusal) {
   if (is_canary(door, refusal.request)) return end_canary(pool_.timeout());
   const auto found = requests_.find(refusal.request);
   if (found == requests_.end()) return;
+  if (refusal.reason == RefusalReason::not_admitted) key_refused_by_.set(pool_.seat_of(door));
   // Of a copy too, since the payment's own door may hold it and say nothing.
   if (refusal.reason != RefusalReason::not_open && submits_payment(found->second->submit)) {
     if (found->second->refused_by.none()) ++refused_payments_;

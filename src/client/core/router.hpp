@@ -53,6 +53,8 @@ class Router final : public DoorLogic {
   void submit_passing(Request request, OnAnswer done);
   // The doors of f + 1 seats have refused a payment that has now waited for some seconds.
   bool are_payments_refused() const;
+  // Since the last answer, doors of f + 1 seats have said that the key is not admitted. That is no proof.
+  bool is_key_refused() const;
   // The newest attested header that some door will show. Only an ordered request proves that none is newer.
   void fetch_header(std::function<void(const AttestedHeader&)> done);
   // Returns the query's number.
@@ -200,6 +202,7 @@ class Router final : public DoorLogic {
   Duration quickest_answer_ = 5s;
   Duration last_large_answer_{};
   std::optional<RefusalReason> last_refusal_;
+  std::bitset<limits::seats> key_refused_by_;
   RouterCounts counts_;
 };
 
