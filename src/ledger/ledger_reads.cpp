@@ -91,7 +91,8 @@ std::optional<GatewayReport> report_on(const LedgerState& state, const ShowGatew
                        book.revoked,
                        book.admissions,
                        book.last_stop,
-                       query.gateway};
+                       query.gateway,
+                       book.stopped};
 }
 
 std::optional<GatewayReport> report_on(const LedgerState& state, const FindKey& query) {

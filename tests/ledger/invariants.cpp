@@ -197,8 +197,9 @@ class OwnBooks {
                lifted != nullptr && lifted->suspension == no_position) {
       REQUIRE(!member.is_suspended);
     } else if (entry.type() == EntryType::suspension || entry.type() == EntryType::resumption) {
-      member.is_suspended = !member.is_suspended;
-      REQUIRE(member.is_suspended == (entry.type() == EntryType::suspension));
+      // A suspension may renew the one in force.
+      REQUIRE(member.is_suspended || entry.type() == EntryType::suspension);
+      member.is_suspended = entry.type() == EntryType::suspension;
     } else if (entry.type() == EntryType::set_time) {
       era_start_ = position_;
     }
