@@ -103,10 +103,6 @@ TEST_F(Feed, CallersThatWaitShareOneQueryAndHearAtOnce) {
 
 TEST_F(Feed, AWaitForNewsHoldsUpNoQueryBehindThoseForLostHistory) {
   receive(20);
-  std::optional<bool> is_paid;
-  ASSERT_TRUE(gateway().transfer(std::vector(20, Payment{0, 1, 1}), never,
-                                 [&](auto /*replies*/) { is_paid = true; }));
-  await(is_paid);
   for (Seat seat = 0; seat < 4; ++seat) {
     tamper_with_pages(seat, [](EntryPage& page) {
       page.entries.clear();
@@ -116,9 +112,12 @@ TEST_F(Feed, AWaitForNewsHoldsUpNoQueryBehindThoseForLostHistory) {
   for (Position position = 0; position < 20; ++position)
     gateway()->entry_at(position, never, [](const auto& /*lost*/) {});
   run_for(20s);
-  gateway()->events({40}, 10, in(30s), in(40s), [](const auto& /*page*/) {});
+  gateway()->events({20}, 10, in(30s), in(40s), [](const auto& /*page*/) {});
   run_for(1s);
-  EXPECT_TRUE(ask<AccountReply>(&Gateway::statement, 0, 1, in(3s)));
+  std::optional<bool> is_answered;
+  gateway()->statement(0, 1, in(3s), [&](const auto& reply) { is_answered = reply.has_value(); });
+  await(is_answered);
+  EXPECT_EQ(is_answered, true);
 }
 
 TEST_F(Feed, SaysThatThereWasNothingOnlyOnAnOrderedRead) {
