@@ -20,6 +20,7 @@ And once 32 lost keys had been retried, no retry of any key was answered. Beside
 **Cost.** A restart beside lost history waits 3 to 6 s. A busy book rewrites up to 2 MB a second, unsynced. A health check takes a second ordered read.
 
 **What remains.** If a key is in no file of this gateway, not in the ring and in no store, undated keys wait until it is back or expires. So they do if a file from before a recovery cannot be proved. Health is false then.
+A retry that shares a page with lost ids waits until their callers have gone.
 
 **Tests.** `MissingHistory.*`, `Feed.AWaitForNewsHoldsUpNoQueryBehindThoseForLostHistory`, `test_a_killed_gateway_pays_although_its_last_payment_is_lost_in_every_seat`.
 Mutants `payer-unproved-file-of-another-cluster`, `payer-draft-of-any-journal`, `payer-healthy-while-behind` and `client-feed-keeps-the-turn`.

@@ -67,8 +67,9 @@ std::optional<SumRow> find_subtotal(std::size_t rows, const auto& row_at) {
       const std::size_t terms = index - first;
       const Wide sum = all.amounts - before[first].amounts;
       const Match match = compare(amount, sum, terms);
-      // Two equal rows are two payments, also beside a trifle.
-      if (terms < 2 || match == Match::none || row_at(index - 1).transfer.amount == amount) continue;
+      if (terms < 2 || match == Match::none) continue;
+      // Two equal rows are two payments, also with trifles beside or between them.
+      if (row_at(first).transfer.amount == amount || row_at(index - 1).transfer.amount == amount) continue;
       const bool is_shown_so =
           match == Match::but_for_last_digits || std::max(amount - sum, sum - amount) <= rounding_of(amount);
       // A rougher match takes a second sign, or a group at the file's edge, where it is seldom chance.

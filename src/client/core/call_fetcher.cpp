@@ -67,9 +67,15 @@ void CallFetcher::fetch_page(Time now) {
         in_flight_.erase(number);
         for (Wanted& wanted : std::exchange(*sharing, {})) take_from(page, std::move(wanted));
       },
-      [sharing] {
-        std::erase_if(*sharing, [](const Wanted& wanted) { return wanted.gives_up(); });
-        return sharing->empty();
+      [this, sharing] {
+        if (std::erase_if(*sharing, [](const Wanted& wanted) { return wanted.gives_up(); }) == 0)
+          return false;
+        // The others' ids may be readable without those.
+        for (Wanted& wanted : std::exchange(*sharing, {})) {
+          const TransferId id = wanted.next;
+          waiting_.emplace(id, std::move(wanted));
+        }
+        return true;
       });
 }
 

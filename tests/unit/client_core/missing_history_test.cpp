@@ -125,15 +125,17 @@ TEST_F(MissingHistory, ALostIdStopsOnlyUndatedKeysAndOnlyOnceTheLedgerForgetsIt)
 
 TEST_F(MissingHistory, RetriesOfLostCallsHoldUpNoOthersAndAreGivenUp) {
   constexpr u64 lost = 40;
-  pay_more(lost + 1);
+  pay_more(2 * lost);
   process->lost_ids = {1, lost};
   for (u64 number = 0; number < lost; ++number) {
     process->begin(request_of(fmt::format("key-{}", number)), 1min);
     process->run_for(10ms);
   }
-  EXPECT_EQ(status_of(fmt::format("key-{}", lost)), PayStatus::decided);
-  process->run_for(2min);
-  EXPECT_EQ(process->pages_given_up, lost);
+  // This one shares a page with lost ones.
+  const Reply neighbour = process->begin(request_of(fmt::format("key-{}", lost)), 5min);
+  EXPECT_EQ(status_of(fmt::format("key-{}", paid - 1)), PayStatus::decided);
+  EXPECT_EQ(process->wait_for(neighbour).status, PayStatus::decided);
+  EXPECT_GE(process->pages_given_up, 32U);
   process->lost_ids = {};
   EXPECT_EQ(process->pay(request_of("key-0")).result.id, 1U);
 }
