@@ -43,8 +43,10 @@ endif()
 # Makes an executable's target yield <name>.o, which an agent can link, in place of a program.
 function(keelhold_prelink target)
   set(script ${PROJECT_SOURCE_DIR}/scripts/prelink)
+  file(STRINGS ${PROJECT_SOURCE_DIR}/src/os/config_file.hpp format REGEX "stored_format = ")
+  string(REGEX REPLACE ".* = ([0-9]+).*" "\\1" format "${format}")
   set_target_properties(${target} PROPERTIES
-    SUFFIX .o CXX_LINKER_LAUNCHER "${script};${seat_group}" LINK_DEPENDS ${script})
+    SUFFIX .o CXX_LINKER_LAUNCHER "${script};${seat_group};${format}" LINK_DEPENDS ${script})
 endfunction()
 
 # Each allocator is an archive, which is linked whole. The C library's own needs an empty one.

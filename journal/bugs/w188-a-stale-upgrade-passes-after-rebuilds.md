@@ -15,7 +15,7 @@ a stop in the middle of a handover leaves a successor that is in no roster.
 **Tests.** In `test_upgrade_refuses.py`: `test_a_motion_from_before_a_rebuild_is_refused_without_marks`, which removes the marks in place of an hour of rebuilds, and `test_a_stop_in_a_handover_is_not_taken_for_a_later_run`,
 which sets a warden's counters by hand. Mutants `upgrade-applies-over-later-rebuilds`, `upgrade-agent-forgets-rebuilds` and `upgrade-takes-a-successor-for-seated`.
 
-**What remains.** A machine that was down during the run cannot tell, nor an agent that had no room for the state.
+**What remains.** [A short run](w603-a-stale-upgrade-served-without-the-hosts-that-knew.md) was fixed later. A machine that was down during the run cannot tell, nor an agent that had no room for the state.
 
 **Found with it.** `upgrade` moved a bay that was a mount point or a link into `before-upgrade/`, and wrote the new disk on the home's file system, where the next boot would have hidden it under the old one.
 If `disks/` itself was a mount, it failed after the fence. It now refuses both before it changes anything (`test_disks_that_lie_elsewhere_are_refused`).

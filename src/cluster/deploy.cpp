@@ -166,13 +166,14 @@ Expected<> check_keys(const PlanKeys& keys) {
   return failure("the plan names key {} twice: have each holder make its own", to_hex(*twice));
 }
 
-Expected<> check_addresses(const std::vector<WardenConfig>& seats) {
+// A plan of format 1 was signed before there were witnesses, so theirs may have been given other ports.
+Expected<> check_addresses(const std::vector<WardenConfig>& seats, u32 plan_format) {
   std::vector<Address> all;
   for (const WardenConfig& seat : seats) {
     all.push_back(seat.listen);
     for (const AgentContact& agent : seat.agents) all.push_back(agent.address);
     for (const PoolHost& host : seat.settings.hosts) {
-      if (host.role != Role::door) all.push_back(host.witness);
+      if (host.role != Role::door && plan_format > 1) all.push_back(host.witness);
       for (Bay bay = 0; bay < host.bays; ++bay) {
         all.push_back(host.addresses_of(bay).peers);
         if (host.role != Role::vault) all.push_back(host.addresses_of(bay).door);
@@ -259,7 +260,7 @@ Expected<std::vector<WardenConfig>> configure_seats(const Cluster& cluster, cons
       return failure("the plan and the genesis file describe seat {} differently", seat);
     KEELHOLD_TRY(check_settings(cluster, config.settings));
   }
-  KEELHOLD_TRY(check_addresses(seats));
+  KEELHOLD_TRY(check_addresses(seats, plan.format));
   return seats;
 }
 

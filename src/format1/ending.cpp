@@ -421,20 +421,23 @@ Expected<Ending> find_ending(const Cluster& cluster, const std::vector<ReplicaDi
   return finder.finish(marks);
 }
 
-Expected<Height> last_executed(Files& disk, Format format) {
+Expected<DiskReach> reach_of(Files& disk, Format format) {
   const auto listing = list_disk(disk);
   KEELHOLD_TRY(listing);
-  Height last{listing->checkpoints.empty() ? 0 : listing->checkpoints.back()};
+  DiskReach reach{.executed = {listing->checkpoints.empty() ? 0 : listing->checkpoints.back()}};
+  const auto take = [&](LogRecord&& record, std::size_t /*bytes*/) {
+    Height& last = reach.executed;
+    if (const auto* start = std::get_if<LogStart>(&record)) last = std::max(last, start->executed);
+    if (const auto* logged = std::get_if<LoggedBlock>(&record)) last = std::max(last, logged->block.height);
+    if (const auto* lock = std::get_if<Lock>(std::get_if<OrderingRecord>(&record)))
+      reach.locked.emplace(lock->block.epoch, lock->block.height);
+    return true;
+  };
   for (const u64 number : listing->logs) {
-    const auto take = [&](LogRecord&& record, std::size_t /*bytes*/) {
-      if (const auto* start = std::get_if<LogStart>(&record)) last = std::max(last, start->executed);
-      if (const auto* logged = std::get_if<LoggedBlock>(&record)) last = std::max(last, logged->block.height);
-      return true;
-    };
     const Expected<> whole = read_log(disk, number, take, format);
     if (is_unreadable(whole)) return tl::unexpected(whole.error());
   }
-  return last;
+  return reach;
 }
 
 }  // namespace keelhold::format1

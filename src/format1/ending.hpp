@@ -38,7 +38,13 @@ Expected<Ending> find_ending(const Cluster& cluster, const std::vector<ReplicaDi
                              const std::multimap<Seat, BayMark>& marks,
                              const std::multimap<Seat, WitnessCopy>& copies = {}, Format format = 1);
 
-// The last block that the disk says it has executed. A torn or damaged log is read as far as it is good.
-Expected<Height> last_executed(Files& disk, Format format = 1);
+// What one disk says of itself.
+struct DiskReach {
+  Height executed;
+  std::set<std::pair<Epoch, Height>> locked;
+};
+
+// A torn or damaged log is read as far as it is good.
+Expected<DiskReach> reach_of(Files& disk, Format format);
 
 }  // namespace keelhold::format1

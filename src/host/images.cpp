@@ -11,6 +11,7 @@
 #include "base/record.hpp"
 #include "host/linker.hpp"
 #include "os/cluster_files.hpp"
+#include "os/config_file.hpp"
 #include "os/disk_files.hpp"
 #include "protocol/upgrade.hpp"
 
@@ -131,6 +132,10 @@ Expected<> check_links(const Compilation& compilation,
     if (file == compilation.programs.end()) return failure("{:?} has no {}", compilation.name, name);
     const auto object = load(*file);
     KEELHOLD_TRY(object);
+    const std::string mark = fmt::format("keelhold_stores_format_{}_", stored_format);
+    if (std::ranges::search(*object, bytes_of(mark)).empty())
+      return failure("{:?} is from a release that does not store format {}: name this release's images",
+                     compilation.name, stored_format);
     const auto allocator = load(allocators[turn % allocators.size()]);
     KEELHOLD_TRY(allocator);
     if (const auto program = link_program(*object, *allocator, {}); !program)

@@ -122,8 +122,18 @@ WardenState convert_warden(const Cluster& cluster, const WardenConfig& config, c
     return state;
   }
   state.replicas = {{.disk = {first, settings.first_replica_place()}, .seated = true}};
-  state.seated = state.last_incarnation = first;
+  state.seated = first;
+  state.last_incarnation = std::max(state.last_incarnation, first);
   state.last_host = settings.first_replica_place().host;
+  // The first replica waits for the hosts whose disks could show that the old release went on.
+  for (HostId host = 0; host < state.hosts; ++host) {
+    const auto may_have_voted = [&](const format1::LeasedDisk& disk) {
+      return disk.place.host == host && disk.leased && disk.incarnation >= terms.last.roster[settings.seat];
+    };
+    if (host != state.last_host && settings.hosts[host].role == Role::replica &&
+        (!old || std::ranges::any_of(old->replicas, may_have_voted)))
+      state.unsurveyed.push_back(host);
+  }
   return state;
 }
 

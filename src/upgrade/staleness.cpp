@@ -24,6 +24,8 @@ class StalenessChecks {
   Expected<> check_seated(Seat seat, Files& home) const {
     const auto seated = format1::read_seated(home, cluster_.id(), format_);
     KEELHOLD_TRY(seated);
+    // A late seat's old warden may have read the roster of the upgraded cluster.
+    if (*seated == terms_.first_incarnation_of(seat)) return {};
     if (*seated <= terms_.last.roster[seat]) return {};
     return failure(
         "the motion ends with incarnation {} in seat {}, which has since been rebuilt as {}. If the old "
@@ -53,13 +55,16 @@ class StalenessChecks {
     const auto disks = folders_.disks_under(home.path / "disks");
     KEELHOLD_TRY(disks);
     for (Files* disk : *disks) {
-      const auto executed = format1::last_executed(*disk, format_);
-      KEELHOLD_TRY(executed);
-      if (*executed <= terms_.last.height) continue;
+      const auto reach = format1::reach_of(*disk, format_);
+      KEELHOLD_TRY(reach);
+      const bool has_executed = reach->executed > terms_.last.height;
+      if (!has_executed && !reach->locked.contains(next_block())) continue;
       return failure(
-          "a disk has executed block {}, and the motion ends at {}. If the old release has run since, the "
-          "motion must not be applied anywhere. If this seat was broken into, add --ignore-seat",
-          *executed, terms_.last.height);
+          "a disk has {} block {}, and the motion ends at {}. If the old release has run since, the "
+          "motion must not be applied anywhere. If it has not, or this seat was broken into, add "
+          "--ignore-seat",
+          has_executed ? "executed" : "locked", std::max(reach->executed, next_block().second),
+          terms_.last.height);
     }
     return {};
   }
@@ -70,8 +75,7 @@ class StalenessChecks {
     for (Files* witness : *witnesses) {
       const auto copies = format1::read_witness_copies(cluster_.id(), home.seat, *witness);
       KEELHOLD_TRY(copies);
-      if (std::ranges::none_of(*copies, [&](const auto& copy) { return is_later(home.seat, copy); }))
-        continue;
+      if (std::ranges::none_of(*copies, [&](const auto& copy) { return is_later(copy); })) continue;
       return failure(
           "its witness has votes of seat {} beyond block {}, where the motion ends. The motion must not be "
           "applied "
@@ -81,15 +85,15 @@ class StalenessChecks {
     return {};
   }
 
-  // The motion says that none of its logs has a lock on the next block. Any other seat may have one.
-  bool is_later(Seat seat, const format1::WitnessCopy& copy) const {
-    const auto is_next = [&](const format1::Lock& lock) {
-      return lock.block.epoch == terms_.last.epoch && lock.block.height == terms_.last.height + 1;
+  bool is_later(const format1::WitnessCopy& copy) const {
+    const auto block_of = [](const format1::Lock& lock) {
+      return std::pair(lock.block.epoch, lock.block.height);
     };
-    return copy.reach() > terms_.last.height ||
-           (std::ranges::count(terms_.logs, seat, &UpgradedLog::seat) > 0 &&
-            std::ranges::any_of(copy.locks, is_next));
+    return copy.reach() > terms_.last.height || std::ranges::count(copy.locks, next_block(), block_of) > 0;
   }
+
+  // If any later transfer was confirmed, 2f + 1 seats have locked this one.
+  std::pair<Epoch, Height> next_block() const { return {terms_.last.epoch, terms_.last.height + 1}; }
 
   const Cluster& cluster_;
   const UpgradeTerms& terms_;

@@ -22,6 +22,12 @@ constexpr Duration lag_look_gap = 2s;
 }  // namespace
 
 void ReplicaKeeper::decide() {
+  // Only the hosts of the old disks may know that an upgrade is stale. One that reports has accepted it.
+  const ReplicaDisk* first = state_.replica(state_.seated);
+  const auto is_silent = [&](HostId host) { return pool_.report(host) == nullptr; };
+  if (first != nullptr && !first->disk.leased && !watch_.header() &&
+      std::ranges::any_of(state_.unsurveyed, is_silent))
+    return;
   std::erase_if(state_.replicas,
                 [&](const ReplicaDisk& one) { return pool_.condition(one.disk) == Condition::wiped; });
   if (watch_.take_fork()) dispute_disks();

@@ -218,7 +218,8 @@ class TestOnManyMachines:
             assert "has since been rebuilt" in self.applying(old, machine)
         keelhold("upgrade", "--dir", old.home / "machines/seat0", "--from", old.home / "handout", "--ignore-seat", 0)
 
-    @pytest.mark.parametrize("seated, started", [(2, 3), (1, 2)], ids=["not decided", "decided and not heard of"])
+    @pytest.mark.parametrize("seated, started", [(2, 3), (1, 2), (1_000_002, 1_000_003)],
+                             ids=["not decided", "decided and not heard of", "it has seen the upgraded cluster"])
     def test_a_stop_in_a_handover_is_not_taken_for_a_later_run(self, old, seated, started):
         """Incarnation 2 holds seat 0, after one rebuild. Its warden's counters are set as they are in a handover."""
         file = old.home / "machines/seat0/wardens/seat0/state"

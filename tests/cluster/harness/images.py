@@ -19,7 +19,7 @@ def copy_compilation(source, target, group=None):
 
 def small_images(target, prefix):
     """Programs that link and do nothing, for a cluster that is not started on them."""
-    source = 'char group[] = "keelhold_seat_group_0"; int main(void) { return 0; }'
+    source = 'char marks[] = "keelhold_seat_group_0 keelhold_stores_format_3_"; int main(void) { return 0; }'
     program = subprocess.run(["clang-19", "-fPIE", "-c", "-xc", "-", "-o", "-"], input=source.encode(),
                              capture_output=True, check=True).stdout
     for group in range(SEAT_GROUPS):

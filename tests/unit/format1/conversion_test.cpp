@@ -95,5 +95,15 @@ TEST(Conversions, KeepAWardensTermAndCountersAndForgetItsReplicas) {
   EXPECT_TRUE(convert_warden(fixture.cluster, config, terms, old, {}).replicas.empty());
 }
 
+TEST(Conversions, NameTheHostsThatCouldKnowOfALaterRun) {
+  Fixture fixture("many-machines");
+  const std::filesystem::path home = fixture.home / "machines/seat0/wardens/seat0";
+  const WardenConfig config = ConfigTable::load(home / "warden.toml").and_then(read_warden_config).value();
+  const auto old = format1::read_warden_state(fixture.open(home)).value();
+  const UpgradeTerms terms = convert_state(fixture.cluster, fixture.ending().value(), {}).value().terms;
+  EXPECT_EQ(convert_warden(fixture.cluster, config, terms, old, {}).unsurveyed, std::vector<HostId>{1});
+  EXPECT_EQ(convert_warden(fixture.cluster, config, terms, {}, {}).unsurveyed, (std::vector<HostId>{1, 2}));
+}
+
 }  // namespace
 }  // namespace keelhold
