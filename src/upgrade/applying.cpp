@@ -9,6 +9,7 @@
 #include "cluster/upgraded_state.hpp"
 #include "execution/state_machine.hpp"
 #include "host/disks.hpp"
+#include "host/store_identity.hpp"
 #include "host/warden_record.hpp"
 #include "os/clock.hpp"
 #include "os/disk_files.hpp"
@@ -122,7 +123,8 @@ class Applier {
     remove_leftovers_of(directory_.root() / default_books_name);
     for (const fs::path& file : {directory_.plan(), directory_.applied_upgrade()}) remove_leftovers_of(file);
     for (const Home& home : homes_) {
-      for (const fs::path& file : {home.config_file, home.path / upgrade_mark_name})
+      for (const fs::path& file :
+           {home.config_file, home.path / upgrade_mark_name, home.path / "store-in-use"})
         remove_leftovers_of(file);
     }
     KEELHOLD_TRY(fence());
@@ -274,6 +276,13 @@ class Applier {
       KEELHOLD_TRY(stores.add({number, roots_[number], std::make_shared<const Bytes>(std::move(*entries))}));
     }
     KEELHOLD_TRY(stores.finish());
+    // So that a first start without the store's volume is refused. An agent whose key is away does this
+    // itself.
+    for (const Home* home : due_) {
+      const auto* host = std::get_if<AgentConfig>(&home->config);
+      if (host != nullptr && std::ranges::count(folders, host->store) > 0 && fs::exists(home->path / "key"))
+        KEELHOLD_TRY(adopt_store(cluster_, *host, home->path));
+    }
     for (const Home* home : store_fillers_)
       KEELHOLD_TRY(give_to_owner_of(home->path, std::get<AgentConfig>(home->config).store));
     return {};

@@ -212,7 +212,7 @@ def test_a_store_takes_segments_from_other_hosts_or_else_from_other_seats(networ
 
     def objects(seat):
         store = machines / f"seat{seat}-vault0/stores/seat{seat}"
-        return {path.relative_to(store) for path in store.rglob("*") if path.is_file()}
+        return {path.relative_to(store) for path in store.rglob("*") if path.is_file() and not path.is_relative_to(store / "owner")}
 
     assert objects(0) == objects(2) != set() == objects(1)
     old.start()

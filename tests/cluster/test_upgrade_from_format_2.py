@@ -133,6 +133,8 @@ def test_stores_keep_what_they_had_and_gain_what_only_replicas_held(network, old
     assert len(before) == 4
     for store, had in before.items():
         assert had.items() < objects_in(store).items() and len(objects_in(store)) == sealed + sealed // 8
+        assert (store / "owner").is_dir()
+    assert len(list(old.dir.glob("hosts/*-vault?/store-in-use"))) == 8
 
 
 def test_a_page_that_every_store_lost_is_made_again(network, old_cluster, images):
