@@ -37,7 +37,13 @@ def test_a_segment_that_is_gone_everywhere_is_reported_at_once(new_cluster, numb
     on_replicas = f"hosts/*-replica*/disks/*/segment_0_0_0_{number}-*"
     wait_until("only the stores have it", lambda: len(files_of(cluster, number + 8)) == 4 and not any(cluster.dir.glob(on_replicas)))
     assert not seats_that_report(cluster, number)
-    if not is_running:
+    if is_running:
+        # A successor that fetches an earlier checkpoint would seal the segment anew.
+        height = max(int(seat.get("executed", 0)) for seat in cluster.seats())
+        wait_until("no disk has an earlier checkpoint, or the segment", lambda: not any(cluster.dir.glob(on_replicas)) and all(
+            int(file.name.removeprefix("checkpoint-")) >= height
+            for file in cluster.dir.glob("hosts/*-replica*/disks/*/checkpoint-*[0-9]")))
+    else:
         wait_until_no_replay_makes_it_again(cluster)
         cluster.kill_everything()
     with paused(cluster.processes()):

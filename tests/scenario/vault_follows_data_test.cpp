@@ -93,7 +93,7 @@ TEST_F(SeparateStores, AKnownLossIsStillKnownAfterAPowerCut) {
   }
   const auto knows = [&](Seat seat) { return has_alarm(seat, "history_lost"); };
   ASSERT_TRUE(all_come_to(knows, 17min));
-  stage().run_for(1s);
+  stage().run_for(1min);  // the scrub moves on
   for (const Seat seat : seats) machines(seat).cut_power();
   for (const Seat seat : seats) machines(seat).boot();
   EXPECT_FALSE(eventually([&] { return status(0).history_complete; }, 15s));
