@@ -297,7 +297,12 @@ Expected<> run_audit(const Options& options, Output& output) {
         "2027-01-31T18:30:00Z",
         *from, report->header.journal_size);
   }
-  if (!options.state_file.empty()) KEELHOLD_TRY(store_file(options.state_file, *progress, Readers::owner));
+  // The next run leaves out whatever the state covers, so it moves only once this report is written.
+  if (!options.state_file.empty()) {
+    output.on_delivered = [file = options.state_file, state = std::move(*progress)] {
+      return store_file(file, state, Readers::owner);
+    };
+  }
   print(*report, output);
   if (stored) {
     output.json["entries_from_store"] = stored->entries();

@@ -68,7 +68,10 @@ class CallRun {
   Expected<> report_earlier(const std::string& name, std::string_view outcome);
   Expected<> report_unsent(const std::string& name, const TransferName& told, const Format1Book& old);
   void forget_once_told() {
-    output_.on_delivered = [untold = untold_] { untold->forget(); };
+    output_.on_delivered = [untold = untold_] {
+      untold->forget();
+      return Expected<>{};
+    };
   }
   void describe(const std::string& name, std::string_view outcome);
   Expected<> report_unknown(const std::string& name, std::string_view why);
@@ -164,7 +167,10 @@ Expected<> CallRun::refuse_to_repeat_old_run(const OldRuns& runs) {
   }
   for (const JournalEntry& entry : *untold) {
     if (untold_->is_old_verdict_told(entry.id)) continue;
-    output_.on_delivered = [marks = untold_, id = entry.id] { marks->mark_old_verdict_told(id); };
+    output_.on_delivered = [marks = untold_, id = entry.id] {
+      marks->mark_old_verdict_told(id);
+      return Expected<>{};
+    };
     return report_earlier(std::to_string(entry.id), to_string(verdict_of(entry.outcome)));
   }
   return {};

@@ -86,8 +86,10 @@ int Output::finish(int status, std::string reason) {
     std::ranges::replace(reason, '\n', ' ');
   }
   const bool is_reason_told = status == 0 || write_line(stderr, "keelhold: " + reason) || as_json;
-  if (on_delivered && is_reason_told && !loss().cause) on_delivered();
-  return status;
+  if (!on_delivered || !is_reason_told || loss().cause) return status;
+  const Expected<> done = on_delivered();
+  if (!done) write_line(stderr, "keelhold: " + done.error().message);
+  return done ? status : exit_failed;
 }
 
 }  // namespace keelhold::cli

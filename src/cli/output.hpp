@@ -16,8 +16,9 @@ struct Output {
   // With --json this is printed when the command ends, with "error" added if it failed. Amounts, accounts,
   // ids and positions are then turned into strings, by their keys: see output.cpp.
   nlohmann::ordered_json json = nlohmann::ordered_json::object();
-  // Runs when the command's last word is written, unless some of its output was lost.
-  std::function<void()> on_delivered;
+  // Runs when the command's last word is written, unless some of its output was lost. If it fails, so does
+  // the command.
+  std::function<Expected<>()> on_delivered;
 
   // Prints a line for a person at once. With --json it prints nothing.
   template <class... Args>

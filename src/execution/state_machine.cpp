@@ -26,6 +26,8 @@ constexpr u64 most_runs_per_checkpoint = 4096;
 constexpr Duration checkpoint_span = 5s;
 constexpr u64 bytes_written_per_count = 120;
 constexpr u64 least_count_for_checkpoint = 2000;
+// Stores get the entries that are in no segment yet only with a checkpoint, so even one entry brings one.
+constexpr Duration max_entry_wait = 5min;
 // Each trigger grows by itself for so much state. That keeps the rate at which checkpoints are written nearly
 // the same for a state of any size. With rarer ones, a successor would have more to replay and to log, and
 // the log of a large state would outgrow its checkpoints. See journal/large-state.md.
@@ -51,7 +53,8 @@ bool is_sound(const Cluster& cluster, const Chain& chain) {
          chain.header.height.value < largest_count && chain.terms.start <= chain.header.height &&
          chain.last_checkpoint <= chain.header.height && is_well_formed(cluster, chain.tips) &&
          chain.handovers.size() == cluster.seats() && std::ranges::all_of(chain.handovers, is_past) &&
-         is_date(chain.header.time);
+         is_date(chain.header.time) && chain.last_entry_height <= chain.header.height &&
+         is_date(chain.first_entry_time);
 }
 
 u64 runs_opened(const Tips& executed, const Tips& tips) {
@@ -218,6 +221,12 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
     chain_.runs_since_checkpoint = std::min(chain_.runs_since_checkpoint, scaled(runs_per_checkpoint));
   header.result_count = static_cast<u32>(tree.size());
   header.results_root = tree.root();
+  if (ledger_.journal().size() > header.journal_size) {
+    if (chain_.last_entry_height <= chain_.last_checkpoint) chain_.first_entry_time = block_time_;
+    chain_.last_entry_height = header.height;
+  }
+  // The clocks may have been ahead then.
+  chain_.first_entry_time = std::min(chain_.first_entry_time, block_time_);
   header.journal_size = ledger_.journal().size();
   header.journal_root = ledger_.journal().root();
 
@@ -343,6 +352,9 @@ bool StateMachine::is_checkpoint_due(Time time_before) const {
   const Genesis& genesis = cluster_->genesis();
   // Honest replicas in a stalled cluster may be a pipeline apart, and must still have a checkpoint in common.
   if (blocks < limits::pipeline_depth) return false;
+  if (chain_.last_entry_height > chain_.last_checkpoint &&
+      block_time_ >= chain_.first_entry_time + Duration(scaled(max_entry_wait.count())))
+    return true;
   const u64 runs = chain_.runs_since_checkpoint;
   const bool is_worth_one =
       operations >= count_worth_a_checkpoint(ledger_) || runs >= scaled(runs_per_checkpoint);

@@ -26,6 +26,8 @@ struct Chain {
   u64 operations_since_checkpoint = 0;
   u64 runs_since_checkpoint = 0;  // that superseded another
   Digest blocks{};                // of the BlockChain through this height
+  Height last_entry_height;       // of the latest block that added to the journal
+  Time first_entry_time;          // of the first since the last checkpoint, if there is one
 };
 
 // Ready to be sent to the lane's writer, so that the thread that votes does nothing for a single request.

@@ -21,30 +21,34 @@ void CheckpointSource::on_peer_up(PeerId peer, const Lease& lease) {
 }
 
 void CheckpointSource::on_peer_down(PeerId peer) {
+  min_heights_.erase(peer);
   if (vaults_.erase(peer) > 0 && peer == receiver_) release();
 }
 
-void CheckpointSource::on_message(PeerId peer, const CheckpointMessage& message) {
+void CheckpointSource::on_message(PeerId peer, const CheckpointMessage& message, Height last_entry_height) {
   const auto vault = vaults_.find(peer);
   if (vault == vaults_.end() || !allowances_[vault->second].allows(process_.now())) return;
   const auto* piece = std::get_if<FetchPiece>(&message);
   allowances_[vault->second].spend(process_.now(),
                                    piece != nullptr ? cost_of_a_piece : cost_of_other_replies);
-  if (std::holds_alternative<FetchVouchers>(message)) return vouch(peer);
-  if (vault->second != process_.identity.seat()) return;
+  const bool is_own = vault->second == process_.identity.seat();
+  if (std::holds_alternative<FetchVouchers>(message))
+    return vouch(peer, is_own ? min_heights_.try_emplace(peer, last_entry_height).first->second : Height{});
+  if (!is_own) return;
   if (piece != nullptr) return send_piece(peer, *piece);
   const auto* manifest = std::get_if<FetchManifest>(&message);
   if (manifest == nullptr) return;
+  min_heights_.erase(peer);
   release();
   sending_ = checkpoints_.find(manifest->checkpoint);
   receiver_ = peer;
   if (sending_) peers_.send_to(peer, HistoryMessage{AboutCheckpoint{sending_->manifest()}});
 }
 
-void CheckpointSource::vouch(PeerId peer) {
+void CheckpointSource::vouch(PeerId peer, Height min_height) {
   Vouchers reply;
   for (const CheckpointName& name : checkpoints_.names()) {
-    if (reply.newest_first.size() < Vouchers::max_count)
+    if (name.height >= min_height && reply.newest_first.size() < Vouchers::max_count)
       reply.newest_first.push_back({name, process_.identity.endorse(process_.cluster, name.manifest)});
   }
   peers_.send_to(peer, HistoryMessage{AboutCheckpoint{std::move(reply)}});

@@ -8,16 +8,19 @@ namespace keelhold {
 
 // Vouches for a replica's checkpoints to any vault, and sends one to its own seat's. A request beyond the
 // rate gets no answer, and the vault asks again.
+//
+// A store takes one checkpoint in a period. So the seat's own vault is offered only one that has every entry
+// from before it began to ask.
 class CheckpointSource {
  public:
   CheckpointSource(const Process& process, PeerLinks& peers, const Checkpoints& checkpoints);
 
   void on_peer_up(PeerId peer, const Lease& lease);
   void on_peer_down(PeerId peer);
-  void on_message(PeerId peer, const CheckpointMessage& message);
+  void on_message(PeerId peer, const CheckpointMessage& message, Height last_entry_height);
 
  private:
-  void vouch(PeerId peer);
+  void vouch(PeerId peer, Height min_height);
   void send_piece(PeerId peer, const FetchPiece& fetch);
   void release();
 
@@ -25,7 +28,8 @@ class CheckpointSource {
   PeerLinks& peers_;
   const Checkpoints& checkpoints_;
   std::map<PeerId, Seat> vaults_;
-  std::vector<Allowance> allowances_;  // by seat
+  std::map<PeerId, Height> min_heights_;  // for this seat's vaults that are asking
+  std::vector<Allowance> allowances_;     // by seat
   // It stays open while it is sent, so neither the file's name nor the log after it need be kept.
   std::shared_ptr<const CheckpointFile> sending_;
   PeerId receiver_{};

@@ -3,9 +3,10 @@
 import csv
 import hashlib
 import shutil
+import subprocess
 from collections import Counter
 
-from harness import machines, stores, wait_until
+from harness import KEELHOLD, machines, stores, wait_until
 
 
 def tamper_with_the_first_segment(cluster):
@@ -128,6 +129,18 @@ def test_audits_that_resume_see_each_entry_once_under_load_and_through_kills(new
     tamper_with_the_first_segment(cluster)
     cluster.up()
     resume()
+
+
+def test_an_audit_whose_report_is_lost_can_be_repeated(cluster):
+    state, export = cluster.home / "state", cluster.home / "export"
+    cluster.transfer(0, 1, 5)
+    for flags in [], ["--json"]:
+        with open("/dev/full", "w") as full:
+            command = [KEELHOLD, "audit", "--dir", cluster.dir, "--state", state, "--export", export, *flags]
+            assert subprocess.run(command, stdout=full).returncode == 1
+    assert int(cluster.json("audit", "--state", state, "--export", export)["resumed_at"]) == 0
+    assert len(export.read_text().splitlines()) == 1
+    assert cluster.run("audit", "--state", "/proc/state", check=False).returncode == 1
 
 
 def test_an_audit_resumes_over_a_recovery_only_if_that_lost_nothing(cluster):
