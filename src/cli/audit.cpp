@@ -233,6 +233,8 @@ Expected<> open_new_copy(const std::filesystem::path& path, std::ofstream& file)
 
 Expected<> run_audit(const Options& options, Output& output) {
   output.json["ok"] = false;
+  if (exists(options.state_file) && !(options.store.empty() && options.copy_file.empty()))
+    return failure("an audit that resumes reads no store and no copy: leave --state out to check one");
   const auto range = parse_range(options);
   KEELHOLD_TRY(range);
   const auto cluster = ClusterDirectory(options.directory).load_cluster_with_hosts();

@@ -143,6 +143,13 @@ def test_an_audit_whose_report_is_lost_can_be_repeated(cluster):
     assert cluster.run("audit", "--state", "/proc/state", check=False).returncode == 1
 
 
+def test_an_audit_that_resumes_passes_no_store_unread(cluster):
+    state, copy = cluster.home / "state", cluster.home / "copy"
+    cluster.run("audit", "--state", state, "--store", stores.store_of(cluster, 0), "--save-copy", copy)
+    for source in ["--store", stores.store_of(cluster, 0)], ["--copy", copy]:
+        assert "leave --state out" in cluster.json("audit", "--state", state, *source, check=False)["error"]
+
+
 def test_an_audit_resumes_over_a_recovery_only_if_that_lost_nothing(cluster):
     early, late = cluster.home / "early", cluster.home / "late"
     cluster.transfer(0, 1, 5)
