@@ -38,6 +38,8 @@ Expected<> pay(const char* genesis_file, const char* key_file, const char* idemp
     return failure("that key stands for something else");
   if (answer->status == PayStatus::other_form)
     return failure("that key may have paid in another form, such as in quotation marks: give it in that form");
+  if (answer->status == PayStatus::may_be_old)
+    return failure("that key may have paid before the upgrade: retry it at the HTTP gateway");
   if (answer->status != PayStatus::decided)
     return failure("the outcome is unknown: run this again, with the same key");
   fmt::print("transfer {}: {}\n", answer->result.id, to_string(answer->result.verdict));

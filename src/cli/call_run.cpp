@@ -92,8 +92,11 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
   if (!given_key) KEELHOLD_TRY(noted);
   const std::optional<std::string> known_key = given_key ? given_key : *noted;
   auto& [client, gateway] = acting_;
-  BookPayer& payer = gateway.open_book(
-      {.book = book_, .reach = max_key_lead, .has_only_new_keys = !known_key, .keys_never_expire = true});
+  BookPayer& payer = gateway.open_book({.book = book_,
+                                        .reach = max_key_lead,
+                                        .has_only_new_keys = !known_key,
+                                        .keys_never_expire = true,
+                                        .checks_old_keys = true});
   client.run_until(gateway, [&] { return payer.refusal() != PayStatus::not_ready; }, deadline_);
   if (const auto refusal = payer.refusal(); refusal && !known_key) {
     return failure("the {} was not sent, and never will be: {}", noun_for(operation_), reason_for(*refusal));

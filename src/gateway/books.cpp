@@ -100,7 +100,8 @@ void Books::add(BookId id, const BookReading& reading) {
   std::error_code error;
   const bool has_old_keys = !settings_.forgets_old_keys && (reading.format1.last_payment != 0 ||
                                                             std::filesystem::exists(file, error) || error);
-  BookPayer& payer = gateway_.open_book({.book = id, .keeps_whole_book = has_old_keys}, &key_files_);
+  BookPayer& payer = gateway_.open_book(
+      {.book = id, .keeps_whole_book = has_old_keys, .checks_old_keys = true}, &key_files_);
   Book& book = books_.emplace(id, Book{id, payer}).first->second;
   if (!has_old_keys) return;
   const auto open_outbox = [file, id, ledger = local_.cluster().ledger_id(), old = reading.format1] {

@@ -112,6 +112,7 @@ HttpResponse response_to(const PendingCall& call, const PayAnswer& answer) {
            "that number means now. Then cancel this key, and if that says `discarded`, use a new UUIDv7."});
     case PayStatus::wrong_book:
       return backend.failed(ReadError::wrong_book);
+    case PayStatus::may_be_old:  // never here, since Books looks in the outbox
     case PayStatus::unknown:
       break;
   }

@@ -8,15 +8,18 @@ namespace {
 // One at a time, reading a payroll back took four times as long as paying it.
 constexpr std::size_t max_parallel_reads = 16;
 
+// No release with an outbox made a payroll's keys.
 PayerOptions payer_options(BookId book, const PayrollName& name, Time now) {
   // The cache forgets what is beyond its reach, so this covers the run itself.
   constexpr Duration usual_max_run = 1h;
   const auto date = name.not_before();
-  if (!date) return {.book = book, .keeps_whole_book = true, .keys_never_expire = true};
+  if (!date)
+    return {.book = book, .keeps_whole_book = true, .keys_never_expire = true, .checks_old_keys = true};
   return {.book = book,
           .reach = now - *date + usual_max_run,
           .keys_never_expire = true,
-          .keys_begin = *date - max_key_lead};
+          .keys_begin = *date - max_key_lead,
+          .checks_old_keys = true};
 }
 
 }  // namespace

@@ -310,6 +310,7 @@ void BookPayer::search_files() {
 void BookPayer::on_looked_up(const Key& key, const KeyLookUp& look_up) {
   if (!is_wanted(key)) return;
   if (look_up.search.found) return fetch(key, *look_up.search.found);
+  if (may_be_old(*key)) return refuse(key, PayStatus::may_be_old);
   // Other gateways will not look before `not_before`, so the entry must not be dated earlier. The ledger's
   // time goes back only when operators correct it, and then this clock is the guard.
   if (runtime_.now() < key->not_before) return refuse(key, PayStatus::dated_ahead);
@@ -321,6 +322,12 @@ void BookPayer::on_looked_up(const Key& key, const KeyLookUp& look_up) {
   }
   key->read_to = look_up.read_to;
   to_send_.push_back(key);
+}
+
+bool BookPayer::may_be_old(const PendingKey& key) const {
+  if (options_.checks_old_keys || options_.has_only_new_keys || book_->format1.last_payment == 0)
+    return false;
+  return key.not_before <= book_->format1_ended && clock() - key_retention < book_->format1_ended;
 }
 
 // A key is known to be new if it is dated after any time at which the recovered cluster was seen to run.

@@ -39,6 +39,7 @@ enum class PayStatus : u8 {
   not_admitted,      // this gateway is revoked, or has another signing key
   wrong_book,        // the book is unknown, closed, or another member's
   may_mean_another,  // it may be from before a recovery, and names one of the ReusedNumbers
+  may_be_old,        // it may have been paid from an outbox: see PayerOptions::checks_old_keys
 };
 
 constexpr bool is_final(PayStatus status) {
@@ -73,6 +74,10 @@ struct PayerOptions {
   std::size_t max_operations = 262'144;
   KeyFileRules files;
   Digest cluster{};  // Cluster::id()
+  // The caller makes sure that no key was used before the upgrade, since the journal lacks those. Off,
+  // because such a key would pay twice; turn it on if you look in the outbox, or repeat none. See
+  // journal/bugs/w676-*.
+  bool checks_old_keys = false;
 };
 
 // Pays each key of one book once, beside any number of other payers, with many calls in flight. It keeps
@@ -212,6 +217,7 @@ class BookPayer {
   void search_files();
   void on_looked_up(const Key& key, const KeyLookUp& look_up);
   bool may_mean_another(const PendingKey& key, const Attempt& attempt) const;
+  bool may_be_old(const PendingKey& key) const;
   bool has_id(TransferId id) const;
   void fetch(const Key& key, TransferId id);
   bool try_search(PrefixSearch& search);

@@ -11,6 +11,11 @@ PayerWorld::PayerWorld(u64 ring, u64 seed) : scheduler(seed) {
 GatewayResult PayerWorld::execute(const GatewayCommand& command) {
   begin_block();
   GatewayResult result = ledger->execute(command);
+  auto* book = result.reads.empty() ? nullptr : std::get_if<BookReading>(&result.reads.front());
+  if (book != nullptr && outbox_ended) {
+    book->format1.last_payment = 1;
+    book->format1_ended = *outbox_ended;
+  }
   index_journal();
   return result;
 }

@@ -45,6 +45,7 @@ class PayerWorld {
   std::optional<TestLedger> ledger;
   DoorFaults doors;
   Duration ledger_skew{};
+  std::optional<Time> outbox_ended;  // readings then say that the book paid from an outbox until then
 
  private:
   void begin_block();

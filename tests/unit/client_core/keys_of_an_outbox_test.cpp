@@ -1,0 +1,33 @@
+#include <gtest/gtest.h>
+
+#include "unit/client_core/payer_world.hpp"
+
+namespace keelhold::fakes {
+namespace {
+
+TEST(KeysOfAnOutbox, NoneThatMayBeOneIsPaidUnlessTheCallerHasChecked) {
+  PayerWorld world(100);
+  const std::string earlier = uuid_v7(world.scheduler.now(), 1);
+  world.outbox_ended = world.scheduler.now();
+  world.scheduler.run_for(2min);
+  PayerProcess process(world, nullptr);
+  process.meet_cluster();
+  EXPECT_EQ(process.pay(request_of("rent")).status, PayStatus::may_be_old);
+  EXPECT_EQ(process.pay({.key = earlier, .operations = {CancelKey{}}}).status, PayStatus::may_be_old);
+  EXPECT_EQ(process.pay(request_of(uuid_v7(world.scheduler.now(), 2))).result.id, 1U);
+
+  ProcessOptions options;
+  options.payer.checks_old_keys = true;
+  PayerProcess with_outbox(world, nullptr, options);
+  with_outbox.meet_cluster();
+  EXPECT_EQ(with_outbox.pay(request_of("rent")).result.id, 2U);
+  EXPECT_EQ(process.pay(request_of("fees")).status, PayStatus::may_be_old);
+
+  world.ledger_skew = key_retention;
+  ASSERT_TRUE(process.runtime.set_clock(key_retention));
+  process.run_for(1min);
+  EXPECT_EQ(process.pay(request_of("fees")).status, PayStatus::decided);
+}
+
+}  // namespace
+}  // namespace keelhold::fakes
