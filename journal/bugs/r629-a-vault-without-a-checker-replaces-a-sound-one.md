@@ -10,4 +10,4 @@
 
 **Cost.** A bad host is tried twice in a row.
 
-**Tests.** `test_a_vault_with_nothing_to_store_does_not_outlive_its_checker` and `VaultStores.OneFailedSuccessorDoesNotCostTheFreshHost`.
+**Tests.** `VaultStores.OneFailedSuccessorDoesNotCostTheFreshHost`. No test fails without the first half yet: one that killed an idle vault's checker passed on the old code too, and was dropped.
