@@ -158,6 +158,11 @@ class Salvager {
     const bool is_complete =
         !descent.trusted && witnessed_logs(descent.survivors, descent.flaws).size() >= cluster_.quorum();
     if (!is_complete && time == Time{}) descent.time = undated_recovery;
+    // The last recovery's own leap may be lost too. It is made again, so that this one goes beyond it.
+    if (const auto& last = cluster_.genesis().descent; last && end.position < last->journal_size) {
+      descent.time = std::max(descent.time, last->time);
+      ledger->clearing().skip_lost_ids(descent.time);
+    }
     if (!is_complete) ledger->clearing().skip_lost_ids(descent.time);
     ledger->append_written();
     descent.journal_size = ledger->journal().size();

@@ -1,0 +1,79 @@
+"""`recover --keep-stores` gives up a batch that the last segment cuts in two, and every store keeps that segment."""
+
+import shutil
+
+import pytest
+from keelhold import Gateway, Payment
+
+from harness import PATIENCE_S, stores, wait_until
+
+SEGMENT = 64
+
+
+def pay(cluster, new_gateway, key, count):
+    """Returns how many entries the stores then have."""
+    gateway = new_gateway(cluster, "--gateway", 0)
+    last = Gateway(gateway.url, book=0, patience=PATIENCE_S).batch(key, count * [Payment(0, 1, 1)])[-1]
+    gateway.stop()
+    sealed = (last.position + 1) // SEGMENT
+    wait_until("all is stored", lambda: all(stored_entries(cluster, seat) == sealed * SEGMENT for seat in range(4)))
+    return sealed * SEGMENT
+
+
+def stored_entries(cluster, seat):
+    return cluster.json("audit", "--store", stores.store_of(cluster, seat))["entries_from_store"]
+
+
+def lose_every_replica(cluster):
+    for folder in [*cluster.dir.glob("hosts/*/disks"), *cluster.dir.glob("hosts/*/witness")]:
+        shutil.rmtree(folder)
+
+
+def test_segments_that_were_given_up_mislead_neither_audit_nor_recover(new_cluster, new_gateway):
+    cluster = new_cluster(segment_bits=6, doors=0)
+    pay(cluster, new_gateway, "kept", 70)
+    wait_until("seat 0 has a checkpoint", lambda: any(vault["has_checkpoint"] for vault in cluster.seat(0)["vaults"]))
+    checkpoints = stores.store_of(cluster, 0) / "checkpoint"
+    earlier = shutil.copytree(checkpoints, cluster.home / "earlier")
+    pay(cluster, new_gateway, "cut", 150)
+    cluster.down()
+    shutil.rmtree(checkpoints)
+    earlier.rename(checkpoints)
+    lose_every_replica(cluster)
+    assert cluster.json("recover", "--trust-seat", 0, "--keep-stores")["stores_end"]["position"] == 70
+
+    cluster.up()
+    assert pay(cluster, new_gateway, "seals-nothing", 1) == SEGMENT
+    cluster.down()
+    assert cluster.json("recover", "--examine")["trusted_seat"] is None
+
+    cluster.up()
+    stored = pay(cluster, new_gateway, "seals-rivals", 200)
+    cluster.down()
+    lose_every_replica(cluster)
+    examine = ["recover", "--examine", "--trust-seat", 0]
+    assert cluster.json(*examine)["stores_end"]["position"] >= 70 + cluster.shape.gateways + 1
+    shutil.rmtree(checkpoints)
+    assert cluster.json(*examine)["stores_end"]["position"] == 70 + cluster.shape.gateways + 1 < stored
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W646: lost account numbers are given out again")
+def test_a_lost_account_number_is_not_given_to_another_member(new_cluster, new_gateway):
+    cluster = new_cluster(segment_bits=6, doors=0)
+    pay(cluster, new_gateway, "kept", SEGMENT)
+    backup = shutil.copytree(cluster.dir / "stores", cluster.home / "backup")
+
+    def open_account(member):
+        gateway = new_gateway(cluster, "--gateway", member)
+        opened = Gateway(gateway.url, book=member, patience=PATIENCE_S).open_accounts("open")
+        gateway.stop()
+        return opened.account
+
+    lost = open_account(1)
+    cluster.down()
+    lose_every_replica(cluster)
+    shutil.rmtree(cluster.dir / "stores")
+    backup.rename(cluster.dir / "stores")
+    cluster.run("recover", "--trust-seat", 0)
+    cluster.up()
+    assert open_account(2) != lost
