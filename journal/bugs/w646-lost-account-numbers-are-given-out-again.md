@@ -5,6 +5,7 @@
 **Found by** a model testing the operator's tools, and one testing the clients.
 
 **Cause.** A recovery that is not Complete makes each book's ids leap. The next account number and the next position stay where the surviving journal ends.
+Gateways [refuse the retry of an old key](w673-a-retry-after-a-recovery-pays-a-stranger.md) that names such a number. A new key is not stopped.
 
 **What was weighed.** None of these was built.
 

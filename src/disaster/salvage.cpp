@@ -211,6 +211,7 @@ class Salvager {
       const auto root = history_.root_of(number);
       const auto entries = root ? history_.entries_with({{0, number}, *root}) : std::nullopt;
       if (!entries) {
+        KEELHOLD_TRY(history_.check_all_was_read());
         return failure(
             "no survivor has {} intact{}, and a ledger cannot run without its history: add a store that has "
             "it",
@@ -234,6 +235,7 @@ class Salvager {
     }
     const auto next_of = [&](Seat seat) { return next_segment(cluster_, history_, seat, reenactment_); };
     const std::map<Digest, Bytes> versions = (orders_.trusted ? next_of(*orders_.trusted) : NextSegment{}).versions;
+    if (versions.empty() && orders_.trusted) KEELHOLD_TRY(history_.check_all_was_read(orders_.trusted));
     if (versions.empty()) std::erase_if(ahead, [&](Seat seat) { return next_of(seat).has_only_rivals; });
     if (ahead.empty()) return false;
     if (!orders_.trusted) {

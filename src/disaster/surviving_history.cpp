@@ -19,6 +19,18 @@ SurvivingHistory::Source& SurvivingHistory::source_of(const SurvivingDisk& disk)
   return sources_.try_emplace({disk.files, disk.store}, tree_.shape(), disk).first->second;
 }
 
+void SurvivingHistory::note(const SurvivingDisk& disk, const Flaw& flaw) {
+  if (flaw.kind == Flaw::Kind::unreadable) failed_reads_[disk.seat] = disk.name + ": " + flaw.cause;
+}
+
+Expected<> SurvivingHistory::check_all_was_read(std::optional<Seat> seat) const {
+  const auto failed = seat ? failed_reads_.find(*seat) : failed_reads_.begin();
+  if (failed == failed_reads_.end()) return {};
+  return failure(
+      "seat {}'s history could not be read, and may be intact ({}): try again, or use another survivor",
+      failed->first, failed->second);
+}
+
 std::vector<SurvivingDisk> SurvivingHistory::holders_of(SegmentNumber number) const {
   std::vector<SurvivingDisk> disks;
   for (const auto& [range, disk] : remains_.segments) {
@@ -30,7 +42,9 @@ std::vector<SurvivingDisk> SurvivingHistory::holders_of(SegmentNumber number) co
 std::optional<std::vector<Digest>> SurvivingHistory::children_of(const TreeNode& node,
                                                                  std::span<const SurvivingDisk> disks) {
   for (const SurvivingDisk& disk : disks) {
-    if (auto children = source_of(disk).history.roots(node)) return std::move(*children);
+    auto children = source_of(disk).history.roots(node);
+    if (children) return std::move(*children);
+    note(disk, children.error());
   }
   return std::nullopt;
 }
@@ -39,10 +53,11 @@ std::vector<Digest> SurvivingHistory::roots_named_on(const SurvivingDisk& disk, 
   Source& source = source_of(disk);
   if (!source.named) {
     source.named.emplace();
-    std::ignore = source.reader->list(ObjectKind::segment, 0, [&](const ObjectId& id) {
+    const auto listed = source.reader->list(ObjectKind::segment, 0, [&](const ObjectId& id) {
       source.named->emplace(id.node.number, id.root);
       return true;
     });
+    if (!listed) note(disk, {Flaw::Kind::unreadable, {}, listed.error().message});
   }
   std::vector<Digest> roots;
   for (auto next = source.named->lower_bound({number, {}});
@@ -99,7 +114,8 @@ std::optional<Bytes> SurvivingHistory::entries_with(const TreeNode& segment,
   if (!roots) return std::nullopt;
   std::vector<Bytes> chunks(roots->size());
   for (const SurvivingDisk& disk : disks) {
-    std::vector<Bytes> read = source_of(disk).history.chunks(segment, 0, chunks.size()).chunks;
+    auto [read, flaw] = source_of(disk).history.chunks(segment, 0, chunks.size());
+    if (flaw) note(disk, *flaw);
     for (std::size_t index = 0; index < chunks.size(); ++index) {
       if (chunks[index].empty() && root_of_chunk(tree_.shape(), read[index]) == (*roots)[index])
         chunks[index] = std::move(read[index]);

@@ -25,6 +25,10 @@ class SurvivingHistory {
   std::vector<Digest> roots_named_on(const SurvivingDisk& disk, SegmentNumber number);
   std::vector<SurvivingDisk> holders_of(SegmentNumber number) const;
 
+  // Fails if a listing or a read has failed so far, on that seat's disks or else on any. What then seems to
+  // be missing or damaged may be intact.
+  Expected<> check_all_was_read(std::optional<Seat> seat = {}) const;
+
  private:
   struct Source {
     Source(TreeShape shape, const SurvivingDisk& disk) : reader(objects_on(disk)), history(shape, *reader) {}
@@ -34,6 +38,7 @@ class SurvivingHistory {
     std::optional<std::set<std::pair<SegmentNumber, Digest>>> named;  // listed when first needed
   };
 
+  void note(const SurvivingDisk& disk, const Flaw& flaw);
   Source& source_of(const SurvivingDisk& disk);
   std::optional<std::vector<Digest>> children_of(const TreeNode& node, std::span<const SurvivingDisk> disks);
   // By the segments' names alone, as most seats have them.
@@ -43,6 +48,7 @@ class SurvivingHistory {
   const Remains& remains_;
   const Trail& trail_;
   JournalTree tree_;
+  std::map<Seat, std::string> failed_reads_;
   std::map<std::pair<const void*, const void*>, Source> sources_;
 };
 

@@ -2,6 +2,7 @@
 // being wiped.
 
 #include "disaster/findings.hpp"
+#include "history/file_store.hpp"
 #include "scenario/salvages.hpp"
 
 namespace keelhold::sim {
@@ -92,6 +93,39 @@ TEST_F(SalvagesAmidAWipe, StillChargeTheSeatWithItsSeatedDisk) {
   empty(retired, log_prefix);
   machines(1).incumbent()->disk().files.put(numbered_name(log_prefix, 1000), {});
   EXPECT_THAT(intact_among(disks_and_witnesses_of({0, 1, 2})), ElementsAre(0, 2));
+}
+
+class StoreThatListsOnce final : public StoreReader {
+ public:
+  explicit StoreThatListsOnce(Files& files) : store_(files) {}
+
+  Expected<Bytes> read(const StoredCopy& copy, u64 offset, std::size_t size) override {
+    return store_.read(copy, offset, size);
+  }
+  Expected<std::vector<StoredCopy>> copies(const ObjectId& id) override { return store_.copies(id); }
+  Expected<> list(ObjectKind kind, u8 level, const std::function<bool(const ObjectId&)>& visit) override {
+    if (kind != ObjectKind::segment) return {};
+    if (std::exchange(has_listed_, true)) return unreadable(failure("the service is busy"));
+    return store_.list(kind, level, visit);
+  }
+
+ private:
+  FileStore store_;
+  bool has_listed_ = false;
+};
+
+using SalvagesOfABusyStore = Salvages;
+
+TEST_F(SalvagesOfABusyStore, DoNotCallAFailedListingDamage) {
+  begin();
+  pay_for(2s);
+  stage().run_for(2s);
+  cut_all_power();
+  ASSERT_TRUE(salvage_from(disks_of({0}, Role::vault), 0));
+  StoreThatListsOnce store(machines(0).store());
+  const auto salvaged = salvage_from({{0, nullptr, Role::vault, &store}}, 0);
+  ASSERT_FALSE(salvaged);
+  EXPECT_THAT(salvaged.error().message, HasSubstr("the service is busy"));
 }
 
 }  // namespace
