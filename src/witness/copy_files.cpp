@@ -1,5 +1,7 @@
 #include "witness/copy_files.hpp"
 
+#include <set>
+
 #include "protocol/witness_messages.hpp"
 
 namespace keelhold {
@@ -47,6 +49,43 @@ std::optional<PageHeader> header_of(ByteView page) {
       header->checksum != checksum_of(page, header->length))
     return std::nullopt;
   return *header;
+}
+
+// It is inverted, which makes its length too great for a header. So it never passes for a record's page.
+Bytes parity_of(ByteView pages) {
+  Bytes parity(page_bytes, 0xff);
+  for (; !pages.empty(); pages = pages.subspan(page_bytes))
+    std::ranges::transform(parity, pages, parity.begin(), std::bit_xor<u8>());
+  return parity;
+}
+
+// Repairs the first bad page, if it is of a record whose other pages and parity are intact.
+void repair_last_record(Bytes& file) {
+  const std::size_t pages = file.size() / page_bytes;
+  const auto page = [&](std::size_t index) {
+    return std::span(file).subspan(index * page_bytes, page_bytes);
+  };
+  std::size_t first = 0;
+  std::size_t bad = 0;
+  for (; bad < pages; ++bad) {
+    const auto header = header_of(page(bad));
+    if (!header) break;
+    if (header->ends_record) first = bad + 1;
+  }
+  Bytes others;
+  std::set<std::pair<u64, u32>> records;
+  for (std::size_t index = first; index < pages; ++index) {
+    if (index == bad) continue;
+    others.insert(others.end(), page(index).begin(), page(index).end());
+    const auto header = header_of(page(index));
+    if (!header) break;  // the parity, if there is one
+    records.emplace(header->generation, header->record);
+  }
+  const Bytes repaired = parity_of(others);
+  const auto header = header_of(repaired);
+  if (!header || bad == pages) return;
+  records.emplace(header->generation, header->record);
+  if (records.size() == 1) std::ranges::copy(repaired, page(bad).begin());
 }
 
 // The latest list of which a file has any page.
@@ -122,13 +161,14 @@ Expected<CopyFiles> CopyFiles::read(Files& files, std::size_t slot) {
       copy.in_use_ = half;
       return copy;
     }
-    const auto bytes = (*file)->size().and_then(
+    auto bytes = (*file)->size().and_then(
         [&](u64 size) { return (*file)->read(0, std::min<u64>(size, max_file_bytes)); });
     KEELHOLD_TRY(bytes);
     if (is_cut_short(*bytes)) {
       copy.in_use_ = half;
       return copy;
     }
+    repair_last_record(*bytes);
     lists.at(half) = list_in(*bytes);
   }
   copy.in_use_ = lists[1].generation > lists[0].generation ? 1 : 0;
@@ -181,12 +221,13 @@ Expected<> CopyFiles::begin_list(ByteView record) {
   if (has_list_) KEELHOLD_TRY(open_again());
   if (!has_list_) KEELHOLD_TRY(create_both());
   const Bytes pages = pages_of(record, ++generation_, 0);
+  landmarks_.clear();
   KEELHOLD_TRY(write(1 - in_use_, 0, pages));
   has_list_ = true;
   in_use_ = 1 - in_use_;
   records_ = 1;
   end_ = pages.size();
-  return {};
+  return check_written(pages);
 }
 
 Expected<> CopyFiles::append(ByteView record) {
@@ -196,6 +237,36 @@ Expected<> CopyFiles::append(ByteView record) {
   KEELHOLD_TRY(write(in_use_, end_, pages));
   records_ = number + 1;
   end_ += pages.size();
+  return check_written(pages);
+}
+
+// The record before it is looked for too, since an older copy of the file may have been written over this
+// one.
+Expected<> CopyFiles::check_written(ByteView pages) {
+  const ByteView checksum = pages.last(page_bytes).first(sizeof(Digest));
+  landmarks_[end_ - page_bytes].assign(checksum.begin(), checksum.end());
+  if (landmarks_.size() > 2) landmarks_.erase(landmarks_.begin());
+  return check_still_there();
+}
+
+// It goes by the files' names, as read() would.
+Expected<> CopyFiles::check_still_there() const {
+  if (landmarks_.empty()) return {};
+  for (const std::size_t half : {0, 1}) {
+    const std::string name = file_name(slot_, half);
+    const auto file = files_->open(name);
+    KEELHOLD_TRY(file);
+    const auto size = (*file)->size();
+    KEELHOLD_TRY(size);
+    if (*size < growth_bytes || (half == in_use_ && *size <= end_))
+      return failure("{} has been cut short", name);
+    if (half != in_use_) continue;
+    for (const auto& [offset, checksum] : landmarks_) {
+      const auto found = (*file)->read(offset, checksum.size());
+      KEELHOLD_TRY(found);
+      if (*found != checksum) return failure("{} has been replaced", name);
+    }
+  }
   return {};
 }
 
@@ -217,7 +288,9 @@ Expected<> CopyFiles::write(std::size_t half, u64 offset, ByteView pages) {
     if (*size < open.size) KEELHOLD_TRY(open.file->write(*size, Bytes(open.size - *size)));
     KEELHOLD_TRY(open.file->sync());
   }
-  KEELHOLD_TRY(open.file->write(offset, pages));
+  Bytes with_parity = parity_of(pages);
+  with_parity.insert(with_parity.begin(), pages.begin(), pages.end());
+  KEELHOLD_TRY(open.file->write(offset, with_parity));
   KEELHOLD_TRY(open.file->sync());
   halves_.at(half) = std::move(open);
   return {};

@@ -6,10 +6,12 @@
 //
 // A record takes whole pages, and every page has its own header and checksum. So a torn write harms no
 // earlier record, and no record's contents can pass for a header. A bad record with a later one behind it is
-// damage, and the list is then lost. A bad last record cannot be told from a torn write. A file's last page
-// stays empty, so one that has been cut short can.
+// damage, and the list is then lost. A bad last record would pass for a torn write, so each is written
+// with a parity page behind it, which repairs any one of its pages until the next record takes its place. A
+// file's last page holds no record, which shows one that has been cut short.
 
 #include <array>
+#include <map>
 
 #include "base/files.hpp"
 
@@ -32,9 +34,12 @@ class CopyFiles {
   // then be written over the only one that is.
   Expected<> make_durable();
 
-  // These block until the record is synced. After read(), or a failure, a new list must be begun.
+  // These block until the record is synced where read() would find it. After read(), or a failure, a new list
+  // must be begun.
   Expected<> begin_list(ByteView record);
   Expected<> append(ByteView record);
+  // Fails if the files have been removed, replaced or cut short since the last record was written.
+  Expected<> check_still_there() const;
 
  private:
   struct Half {
@@ -44,6 +49,7 @@ class CopyFiles {
 
   Expected<> create_both();
   Expected<> open_again();
+  Expected<> check_written(ByteView pages);
   Expected<> write(std::size_t half, u64 offset, ByteView pages);
 
   Files* files_;
@@ -54,6 +60,8 @@ class CopyFiles {
   u64 generation_ = 0;      // counts lists
   u32 records_ = 0;
   u64 end_ = 0;
+  // By offset: the checksums of the last pages of the last two records that this process wrote to the list.
+  std::map<u64, Bytes> landmarks_;
   std::vector<Bytes> found_;
   Bytes last_found_;  // its pages, which end at `end_`
 };

@@ -213,6 +213,16 @@ Time Witness::poll() {
   return wake;
 }
 
+void Witness::check_files() {
+  for (auto& [number, slot] : slots_) {
+    if (!slot.session || !slot.session->stored || slot.is_writing) continue;
+    if (const Expected<> there = slot.files->check_still_there(); !there) {
+      runtime_.warn("copy {} must be written again: {}", number, there.error().message);
+      hang_up(slot);
+    }
+  }
+}
+
 WitnessReport Witness::report() const {
   std::vector<CopyOwner> owners;
   for (const auto& [number, slot] : slots_) {

@@ -23,8 +23,8 @@ class WitnessCallers {
 // run this. See spec/witnesses.pml.
 //
 // Invariants:
-// - It says that a piece is stored only once that is synced, and takes a delta only on the piece that it
-// names.
+// - It says that a piece is stored only once that is synced where a restart would find it, and takes a delta
+//   only on the piece that it names.
 // - It shows a copy only to the voter that wrote it, and only when no earlier connection can still write.
 // - A bay has one copy and one connection, and its copy gives way only to a later incarnation's. So a hostile
 //   replica can harm no copy but its own, and can take no more than one copy's memory and disk.
@@ -42,6 +42,10 @@ class Witness {
 
   // Called after every run of events and finished jobs, and no later than the time that it returns.
   Time poll();
+
+  // Hangs up on each replica whose files are gone, so that it writes them again even if it has no vote to
+  // save. It blocks.
+  void check_files();
 
   WitnessReport report() const;
 

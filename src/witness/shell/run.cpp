@@ -7,11 +7,13 @@
 
 #include "net/link.hpp"
 #include "net/pipe_channel.hpp"
+#include "os/clock.hpp"
 #include "os/cluster_files.hpp"
 #include "os/disk_files.hpp"
 #include "os/logic_loop.hpp"
 #include "os/process_lock.hpp"
 #include "os/seal.hpp"
+#include "os/storage_identity.hpp"
 #include "os/threads.hpp"
 #include "witness/witness.hpp"
 
@@ -36,9 +38,10 @@ class InlineRuntime final : public Runtime {
     jobs_.emplace_back(std::move(work), std::move(done));
   }
 
-  void run_jobs() {
+  void run_jobs(const std::function<void()>& after_work) {
     for (; !jobs_.empty(); jobs_.pop_front()) {
       jobs_.front().first();
+      after_work();
       jobs_.front().second();
     }
   }
@@ -94,9 +97,12 @@ Expected<> run_witness(const WitnessConfig& config) {
   KEELHOLD_TRY(cluster);
   const auto key = load_key(config.home / "key");
   KEELHOLD_TRY(key);
-  const auto files = open_disk_files(witness_directory(config.home));
+  const std::filesystem::path directory = witness_directory(config.home);
+  const auto files = open_disk_files(directory);
   KEELHOLD_TRY(files);
-  const auto lock = take_process_lock(witness_directory(config.home) / "lock");
+  const auto storage = storage_at(directory);
+  KEELHOLD_TRY(storage);
+  const auto lock = take_process_lock(directory / "lock");
   KEELHOLD_TRY(lock);
 
   LogicLoop loop(LogSource{"witness", {{"seat", config.seat}, {"host", config.host}}}, 1);
@@ -126,10 +132,17 @@ Expected<> run_witness(const WitnessConfig& config) {
       [&](const Error& /*reason*/) { loop.exit(0, "exiting: its agent is gone"); });
   take_short_turns();
   Time next_report;
+  // The agent starts another process, on whatever the path leads to now.
+  const auto check_directory = [&] {
+    if (const auto same = check_leads_to(directory, *storage); !same) loop.halt(same.error());
+  };
   loop.run([&] {
-    runtime.run_jobs();
+    runtime.run_jobs(check_directory);
     const Time wake = (*witness)->poll();
     if (loop.now() >= next_report) {
+      if (const auto clock = check_not_set_back(loop.now()); !clock) loop.halt(clock.error());
+      check_directory();
+      (*witness)->check_files();
       agent.send((*witness)->report());
       next_report = loop.now() + report_beat;
     }

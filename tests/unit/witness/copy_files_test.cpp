@@ -101,6 +101,50 @@ TEST_F(CopiesOnDisk, DamageBeforeTheLastRecordLeavesNoCopyAndNotAnOldOne) {
   }
 }
 
+TEST_F(CopiesOnDisk, ARottenPageOfTheLastRecordIsRepairedAndNotTakenForATornWrite) {
+  for (const Records& list : {Records{record(2)}, Records{record(2, 3 * page_bytes)},
+                              Records{record(2), record(3)}, Records{record(2), record(3, 3 * page_bytes)}}) {
+    // One page more is the parity.
+    for (std::size_t page = 0; page < list.back().size() / page_bytes + 2; ++page) {
+      files.wipe();
+      CopyFiles copy(files, 0);
+      ASSERT_TRUE(copy.begin_list(record(1)) && copy.begin_list(list.front()));
+      ASSERT_TRUE(list.size() == 1 || copy.append(list.back()));
+      files.cut_power();
+      files.flip_bit("copy-0a", 8 * ((list.size() - 1 + page) * page_bytes + 60));
+      EXPECT_EQ(found(), list) << page;
+    }
+  }
+}
+
+TEST_F(CopiesOnDisk, TheParityOfOneRecordRepairsNoOther) {
+  CopyFiles copy(files, 0);
+  ASSERT_TRUE(copy.begin_list(record(1, page_bytes)) && copy.append(record(2)));
+  files.flip_bit("copy-0b", u64{8} * 60);
+  EXPECT_EQ(found(), Records{});
+}
+
+TEST_F(CopiesOnDisk, NoRecordIsAnsweredForThatARestartWouldNotFind) {
+  Bytes older;
+  const std::vector<std::function<bool()>> mishaps{
+      [&] { return files.remove("copy-0a").has_value(); },
+      [&] { return files.remove("copy-0b").has_value(); },
+      [&] { return files.open("copy-0a").value()->truncate(0).has_value(); },
+      [&] { return files.open("copy-0b").value()->truncate(0).has_value(); },
+      [&] { return files.open("copy-0b").value()->write(0, older).has_value(); },
+      [&] { return write_atomically(files, "copy-0b", Bytes(*files.peek("copy-0b"))).has_value(); }};
+  for (const auto& mishap : mishaps) {
+    files.wipe();
+    CopyFiles copy(files, 0);
+    ASSERT_TRUE(copy.begin_list(record(1)));
+    older = *files.peek("copy-0b");
+    ASSERT_TRUE(copy.append(record(2)) && mishap());
+    EXPECT_FALSE(copy.append(record(3))) << &mishap - mishaps.data();
+    ASSERT_TRUE(copy.begin_list(record(4)));
+    EXPECT_EQ(found(), Records{record(4)});
+  }
+}
+
 TEST_F(CopiesOnDisk, AFileThatIsCutShortLeavesNoCopyAndNotAnOldOne) {
   // The second list is longer than the room that was written ahead.
   const Records later{record(2), record(3, 150 * kib), record(4)};

@@ -96,6 +96,24 @@ TEST_F(RealWitness, TurnsAwayAllButItsSeatsReplicas) {
   EXPECT_TRUE(calls(replica()));
 }
 
+TEST_F(RealWitness, HasAnIdleReplicaWriteAgainWhatIsRemoved) {
+  ASSERT_TRUE(calls(replica()) && stores({1, {}, {7}}));
+  const std::filesystem::path file = witness_directory(config.home) / "copy-0b";
+  ASSERT_TRUE(std::filesystem::remove(file));
+  ASSERT_TRUE(run_until(loop, [&] { return is_down; }));
+  ASSERT_TRUE(calls(replica()) && stores({1, {}, {7}}));
+  EXPECT_TRUE(std::filesystem::exists(file));
+}
+
+TEST_F(RealWitness, ConfirmsNothingIntoADirectoryThatWasMovedAway) {
+  ASSERT_TRUE(calls(replica()) && stores({1, {}, {7}}));
+  std::filesystem::rename(witness_directory(config.home), config.home / "aside");
+  std::filesystem::create_directory(witness_directory(config.home));
+  EXPECT_FALSE(stores({2, 1, {8}}));
+  ASSERT_TRUE(process->wait(patience)) << "it ends, so that its agent starts another";
+  EXPECT_NE(std::exchange(process, std::nullopt)->reap(), 0);
+}
+
 TEST_F(RealWitness, AHostileReplicaTakesBoundedRoomAndHarmsNoOtherCopy) {
   ASSERT_TRUE(calls(replica(0, 3)) && stores({1, {}, {7}}));
   for (int turn = 0; turn < 20; ++turn) {
