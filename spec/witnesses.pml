@@ -95,6 +95,22 @@ bit has_lost;
 #endif
 byte offered; /* by any witness to this process */
 
+/* With FINAL_COPY a process may declare its copy final. Its agent tells the next process, or forgets. Once every witness
+ * has answered, that copy alone will do. */
+byte final;       /* WRITE, and the copy */
+byte predecessors;
+bit has_final;    /* a witness has shown this process its predecessor's */
+#ifndef BREAK_no_vote_after_the_final_copy
+#define IS_IN_FINAL(record) (!final || final & (record))
+#else
+#define IS_IN_FINAL(record) 1
+#endif
+#ifndef BREAK_only_the_final_copy
+#define IS_FINAL(one) (predecessors == (WRITE | one.copy))
+#else
+#define IS_FINAL(one) 1
+#endif
+
 hidden byte w;
 
 inline start() {
@@ -103,6 +119,13 @@ inline start() {
   shown = 0;
   restored = 0;
   offered = 0;
+#ifndef BREAK_only_the_next_process
+  predecessors = final;
+#else
+  predecessors = (final -> final : predecessors);
+#endif
+  final = 0;
+  has_final = 0;
   for (w : 0 .. WITNESSES - 1) {
     if /* A dead process's delta can only make the whole copy that it stands for. */
     :: witness[w].write & DELTA -> witness[w].orphan = witness[w].write & ~DELTA | witness[w].stored
@@ -119,7 +142,7 @@ active [RECORDS] proctype record() {
 #define RECORD (1 << _pid)
   do
   :: d_step { has_read -> memory = memory | RECORD }
-  :: d_step { has_read && memory & RECORD && MAY_TELL(RECORD) -> told = told | RECORD }
+  :: d_step { has_read && memory & RECORD && MAY_TELL(RECORD) && IS_IN_FINAL(RECORD) -> told = told | RECORD }
 #ifndef OLD_WITNESSES
   :: d_step { disk = disk & ~RECORD; start() }
   :: d_step { disk = disk | ever & RECORD; start() }
@@ -131,6 +154,9 @@ active proctype replica() {
   do
   :: d_step { disk = memory; ever = ever | memory }
   :: d_step { start() }
+#ifdef FINAL_COPY
+  :: d_step { !final -> final = (has_read -> WRITE | memory : predecessors) }
+#endif
 #ifndef LATE_COPIES
   :: assert(!has_read || !(told & ~memory)) /* NO_VOTE_IS_FORGOTTEN */
 #else
@@ -161,12 +187,14 @@ active [WITNESSES] proctype host() {
           memory = (BITS(SELF.copy) > BITS(memory) -> SELF.copy : memory); /* The longest wins. */
 #endif
           shown = shown | 1 << INDEX;
+          has_final = has_final || IS_FINAL(SELF);
 #ifdef BREAK_writing_back
           restored = memory
 #endif
        :: else
        fi;
-       has_read = has_read || BITS(shown) >= READ_QUORUM || BITS(shown) >= 2 && ALL_ARE_OPEN;
+       has_read = has_read || BITS(shown) >= READ_QUORUM || (BITS(shown) >= 2 || has_final) && ALL_ARE_OPEN;
+       has_final = has_final && !has_read;
        shown = (has_read -> 0 : shown)
      }
   :: d_step { SELF.is_open && MAY_WRITE && !SELF.write -> SELF.write = WRITE | memory }

@@ -194,10 +194,11 @@ class SeatMetrics {
                     labels({{"reason", std::string(suspicion::reason_names[reason])}}),
                     report.leader_changes[reason]);
     }
-    page_.gauge("keelhold_replica_witnesses", "The witnesses that it was given", seat, report.disk.witnesses);
+    page_.gauge("keelhold_replica_witnesses", "The witnesses that it was given", seat,
+                report.disk.witnesses.size());
     page_.gauge("keelhold_replica_unreached_witnesses",
                 "Those of them that have been out of its reach for 5 s", seat,
-                report.disk.unreached_witnesses);
+                std::ranges::count(report.disk.witnesses, WitnessReach::unreached, &WitnessStatus::reach));
     page_.gauge("keelhold_replica_missing_block",
                 "Whether it has waited 5 s for a decided block or its batches", seat,
                 report.disk.missing_block.has_value());

@@ -11,8 +11,7 @@ namespace {
 
 constexpr Duration busy_beat = 100ms;
 constexpr Duration idle_beat = 500ms;
-// A longer gap between polls means that the whole host stood still, which says nothing about a process.
-constexpr Duration own_pause = 1s;
+static_assert(idle_beat <= OwnPauses::beat);
 // A process that outlasts its kill by this long is stuck in the kernel, as on a disk that hangs.
 constexpr Duration dying_patience = 10s;
 // So many of a process's changes of state are reported at once. Later ones wait for the beat, or a process
@@ -32,6 +31,7 @@ void drop_oversized_counts(ReplicaReport& report) {
   // A later release's replica may count more kinds than this agent knows.
   constexpr std::size_t max_kinds = 64;
   drop_oversized_counts(report.door);
+  if (report.disk.witnesses.size() > WitnessLimits::max_witnesses) report.disk.witnesses = {};
   const Observations& seen = report.observations;
   if (std::max(seen.peers.size(), seen.links.size()) > limits::seats) report.observations = {};
   for (std::vector<u64>* counts : {&report.leader_changes, &report.ledger.entries}) {
@@ -42,7 +42,7 @@ void drop_oversized_counts(ReplicaReport& report) {
 }  // namespace
 
 Agent::Agent(Bay bays, Runtime& runtime, Machine& machine)
-    : bay_count_(bays), runtime_(runtime), machine_(machine), last_poll_(runtime.now()) {
+    : bay_count_(bays), runtime_(runtime), machine_(machine), pauses_(runtime.now()) {
   for (Bay bay = 0; bay < bays; ++bay) {
     if (!machine.is_empty(bay)) look_into(bay);
   }
@@ -95,10 +95,15 @@ void Agent::on_relay(const Relay& relay) {
     process->heard = runtime_.now();
     process->deadline = grant->lease.terms.expires;
   } else {
-    if (!process->report.granted) return;
-    process->report.draining = std::get<Drain>(relay.message).within > 0s;
+    if (!process->report.granted || std::holds_alternative<FinalCopy>(relay.message)) return;
+    if (const auto* drain = std::get_if<Drain>(&relay.message)) process->report.draining = drain->within > 0s;
   }
   machine_.tell(relay.bay, relay.message);
+  // With its grant this process may vote, so no later one must be told.
+  if (std::holds_alternative<Grant>(relay.message)) {
+    if (const auto digest = std::exchange(bays_[relay.bay].final_copy, std::nullopt))
+      machine_.tell(relay.bay, FinalCopy{*digest});
+  }
   news_ = true;
 }
 
@@ -140,6 +145,7 @@ void Agent::on_process_message(Bay bay, FromProcess message) {
                         [&](ReplicaReport& report) {
                           // It can be of any size, and wardens ask replicas for it themselves.
                           report.evidence.clear();
+                          if (known.granted) bays_[bay].final_copy = report.disk.final_copy;
                           drop_oversized_counts(report);
                           if (!known.replica || known.replica->phase != report.phase) note_change();
                           known.replica = std::move(report);
@@ -189,7 +195,7 @@ void Agent::on_wiped(Bay bay, const Expected<>& outcome) {
 
 Time Agent::poll() {
   const Time now = runtime_.now();
-  const bool was_paused = now - std::exchange(last_poll_, now) > own_pause;
+  pauses_.look(now);
   bool running = false;
   bool is_stuck = false;
   Time wake = never;
@@ -200,9 +206,9 @@ Time Agent::poll() {
     if (state.pending) carry_out(bay, state);
     if (!state.process) continue;
     running = true;
-    if (was_paused) state.process->heard = now;
+    pauses_.discount(state.process->heard);
     if (!state.process->killed) wake = std::min(wake, state.process->deadline);
-    if (was_paused && !is_stuck_) state.process->killed_at = now;
+    if (!is_stuck_) pauses_.discount(state.process->killed_at);
     is_stuck = is_stuck || (state.process->killed && now > state.process->killed_at + dying_patience);
   }
   // Such a host is of no more use than one that is down, and the warden knows how to do without those.

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/own_pauses.hpp"
 #include "base/runtime.hpp"
 #include "protocol/agent_messages.hpp"
 
@@ -99,6 +100,8 @@ class Agent {
     bool forked = false;
     std::string trouble;
     u64 crashed_serial = 0;
+    // Of the last process that had a lease here. It is kept only in memory, where it cannot come back old.
+    std::optional<Digest> final_copy;
   };
 
   void look_into(Bay bay);
@@ -124,7 +127,7 @@ class Agent {
   Time next_report_;
   bool is_stuck_ = false;
   bool has_set_aside_ = machine_.has_set_aside();
-  Time last_poll_;
+  OwnPauses pauses_;
 };
 
 }  // namespace keelhold

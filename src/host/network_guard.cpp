@@ -204,6 +204,11 @@ void NetworkGuard::allow(std::vector<PortRange> destinations, std::vector<PortRa
   shared_->listeners = std::move(listeners);
 }
 
+void NetworkGuard::set_destinations(std::vector<PortRange> destinations) {
+  const std::lock_guard lock(shared_->mutex);
+  shared_->destinations = std::move(destinations);
+}
+
 std::optional<Address> NetworkGuard::take_refusal() {
   const std::lock_guard lock(shared_->mutex);
   return std::exchange(shared_->refusal, std::nullopt);

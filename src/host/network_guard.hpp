@@ -45,6 +45,7 @@ class NetworkGuard {
   Expected<> start();
 
   void allow(std::vector<PortRange> destinations, std::vector<PortRange> listeners);
+  void set_destinations(std::vector<PortRange> destinations);
   // The last address that was refused since the previous call.
   std::optional<Address> take_refusal();
 

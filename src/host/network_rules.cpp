@@ -45,7 +45,12 @@ std::vector<PortRange> allowed_destinations(const Genesis& genesis, const AgentC
 
 std::vector<PortRange> allowed_destinations(std::vector<PortRange> by_role, const Grant& grant) {
   if (grant.lease.terms.role != Role::replica) return by_role;
-  for (const WitnessContact& witness : grant.witness_contacts) by_role.push_back({witness.address});
+  return allowed_destinations(std::move(by_role), WitnessContacts{grant.witness_contacts});
+}
+
+std::vector<PortRange> allowed_destinations(std::vector<PortRange> by_role,
+                                            const WitnessContacts& witnesses) {
+  for (const WitnessContact& witness : witnesses.contacts) by_role.push_back({witness.address});
   return by_role;
 }
 

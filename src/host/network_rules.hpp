@@ -11,6 +11,7 @@ std::vector<PortRange> allowed_destinations(const Genesis& genesis, const AgentC
 
 // The same, and for a replica the witnesses that its warden names.
 std::vector<PortRange> allowed_destinations(std::vector<PortRange> by_role, const Grant& grant);
+std::vector<PortRange> allowed_destinations(std::vector<PortRange> by_role, const WitnessContacts& witnesses);
 
 // Where the holder of this lease may listen.
 std::vector<PortRange> allowed_listeners(const LeaseTerms& lease, const AgentConfig& config);

@@ -233,6 +233,8 @@ class Host final : public Machine {
         return process.inmate.kill();
       }
     }
+    if (const auto* witnesses = std::get_if<WitnessContacts>(&message))
+      process.network.set_destinations(allowed_destinations(destinations_, *witnesses));
     process.channel->send(message);
   }
 

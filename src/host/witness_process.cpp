@@ -18,15 +18,19 @@ constexpr Duration hung_after = 15s;
 
 Time WitnessProcess::poll() {
   const Time now = loop_.now();
+  if (pauses_.look(now)) {
+    pauses_.discount(heard_);
+    pauses_.discount(waiting_since_);
+  }
   if (!running_ && now >= next_start_) {
     if (const Expected<> started = start(); !started) on_ended(started.error().message);
   }
-  if (running_ && now >= kill_at_) {
+  if (running_ && now - hung_after >= waiting_since_) {
     loop_.warn("killing the witness, which does not report");
     running_->handle.signal(SIGKILL);
-    kill_at_ = never;
+    waiting_since_ = never;
   }
-  return running_ ? kill_at_ : next_start_;
+  return std::min(now + OwnPauses::beat, running_ ? never : next_start_);
 }
 
 Expected<> WitnessProcess::start() {
@@ -38,7 +42,7 @@ Expected<> WitnessProcess::start() {
                        .arguments = {own_program(), "witness", "--config", config_},
                        .descriptors = {input->read.get(), output->write.get(), STDERR_FILENO}});
   KEELHOLD_TRY(handle);
-  kill_at_ = loop_.now() + hung_after;
+  waiting_since_ = loop_.now();
   running_ = std::make_unique<Running>(std::move(*handle));
   running_->ending.emplace(loop_, running_->handle.descriptor(),
                            [this] { on_ended(describe_exit(running_->handle.reap())); });
@@ -46,8 +50,7 @@ Expected<> WitnessProcess::start() {
     report_ = std::move(report);
     last_end_.clear();
     failures_ = 0;
-    heard_ = loop_.now();
-    kill_at_ = heard_ + hung_after;
+    heard_ = waiting_since_ = loop_.now();
   };
   running_->channel.emplace(loop_, std::move(output->read), std::move(input->write), on_report,
                             [](const Error& /*reason*/) {});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/own_pauses.hpp"
 #include "net/pipe_channel.hpp"
 #include "os/logic_loop.hpp"
 #include "os/spawn.hpp"
@@ -42,7 +43,8 @@ class WitnessProcess {
   std::string last_end_;
   u32 failures_ = 0;  // processes in a row that never reported
   Time heard_ = loop_.now();
-  Time kill_at_ = never;
+  Time waiting_since_ = never;  // for a report of the running process, unless it has been killed
+  OwnPauses pauses_{loop_.now()};
   Time next_start_;
 };
 

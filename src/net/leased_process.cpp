@@ -113,6 +113,11 @@ struct LeasedProcess::State {
                             loop.post([this, drain] {
                               if (on_drain) on_drain(drain);
                             });
+                          },
+                          [&](const auto& news) {
+                            loop.post([this, news] {
+                              if (on_witness_news) on_witness_news(news);
+                            });
                           }},
                message);
   }
@@ -134,6 +139,7 @@ struct LeasedProcess::State {
   std::unique_ptr<Files> files;
   std::unique_ptr<Mesh> mesh;
   std::function<void(const Drain&)> on_drain;
+  std::function<void(const ToProcess&)> on_witness_news;
 
   // A thread that only talks to the agent and ends the process, so that no state of the logic can prevent it.
   LoopThread guard{"guard", Priority::normal};
@@ -205,6 +211,7 @@ void LeasedProcess::report(FromProcess report) {
 
 void LeasedProcess::run(const Duties& duties) {
   state_->on_drain = duties.on_drain;
+  state_->on_witness_news = duties.on_witness_news;
   Time next_report;
   bool disk_hung = false;
   state_->loop.run([&] {

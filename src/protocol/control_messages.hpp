@@ -44,6 +44,16 @@ struct Drain {
   std::optional<Lease> successor;  // for a door's process: where its gateways should go
 };
 
+// For a replica that reports other contacts than the warden's configuration has, as when a host is replaced.
+struct WitnessContacts {
+  std::vector<WitnessContact> contacts;
+};
+
+// From the agent, after a grant: the `final_copy` of the last process that had a lease in this bay.
+struct FinalCopy {
+  Digest digest{};
+};
+
 enum class ReplicaPhase : u8 {
   fetching,     // a checkpoint
   catching_up,  // on blocks, or waiting for its witnesses
@@ -82,9 +92,11 @@ struct DiskReport {
   u32 bad_files = 0;  // logs and checkpoints that are damaged, or were unreadable at the start
   // Members of the roster, this one included, that say that they have lost votes.
   u32 unfit_seats = 0;
-  u8 witnesses = 0;
-  u8 unreached_witnesses = 0;    // for some seconds
+  std::vector<WitnessStatus> witnesses;
   bool lacks_witnesses = false;  // too few have answered for so long that it asks to be replaced
+  bool lacks_copies = false;     // all have answered, and too few still have its votes
+  // The digest of a copy that covers every vote that this process has sent, or ever will.
+  std::optional<Digest> final_copy;
   // A decided block that it has long been unable to execute, for want of the block or its batches.
   std::optional<Height> missing_block;
 };
@@ -114,6 +126,6 @@ struct ReplicaReport {
 
 // Reports come ten times a second, and at once when a replica's phase changes.
 using FromProcess = std::variant<Born, ReplicaReport, VaultReport, DoorReport>;
-using ToProcess = std::variant<Grant, Drain>;
+using ToProcess = std::variant<Grant, Drain, WitnessContacts, FinalCopy>;
 
 }  // namespace keelhold

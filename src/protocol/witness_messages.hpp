@@ -27,6 +27,23 @@ struct WitnessContact {
   HostId host = 0;
   Address address;
   PublicKey key{};  // the host's own, which its agent has too
+
+  bool operator==(const WitnessContact&) const = default;
+};
+
+enum class WitnessReach : u8 {
+  awaited,  // the process has only just begun to dial
+  reached,
+  unreached,  // for some seconds
+};
+constexpr WitnessReach highest(WitnessReach /*reach*/) {
+  return WitnessReach::unreached;
+}
+
+// What a replica says of one of its witnesses.
+struct WitnessStatus {
+  WitnessContact contact;
+  WitnessReach reach = WitnessReach::awaited;
 };
 
 // One making of an incarnation. A warden with an old state may use a number twice, but no two processes have
@@ -85,7 +102,8 @@ class WitnessLinks {
  public:
   virtual ~WitnessLinks() = default;
 
-  // Ends any earlier connection with that index. The new one counts only if the contact's key is proved.
+  // The new connection counts only if the contact's key is proved. An earlier one with that index ends at
+  // once if it is to another contact, and otherwise no later than when the new one is up.
   virtual void dial(std::size_t index, const WitnessContact& contact, const WitnessHello& hello) = 0;
   virtual void send(std::size_t index, const StorePiece& message) = 0;
 };

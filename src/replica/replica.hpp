@@ -41,7 +41,7 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
   // Takes the events of the links to the witnesses.
   Witnesses& witnesses() { return witnesses_; }
 
-  void on_drain(const Drain& drain) { ingress_.drain(drain); }
+  void on_control(const ToProcess& message);
 
   Time poll() override;
 

@@ -23,6 +23,8 @@ constexpr Duration min_hedge = 2ms;
 constexpr Duration max_hedge = 50ms;
 // A witness that is further behind gets a whole, which is about as long.
 constexpr std::size_t max_delta_records = 16;
+// Before the lease ends, for the final copy to reach a witness and its digest the agent.
+constexpr Duration final_copy_margin = 2s;
 
 }  // namespace
 
@@ -34,6 +36,24 @@ void Witnesses::start(WitnessHello hello, const std::vector<WitnessContact>& con
   copy_.join(logged);
   has_read_ = is_first_process;
   if (has_read_) write_back();
+}
+
+void Witnesses::on_contacts(const std::vector<WitnessContact>& contacts) {
+  for (std::size_t index = 0; index < count(); ++index) {
+    Link& link = links_by_index_[index];
+    const auto found = std::ranges::find(contacts, link.contact.host, &WitnessContact::host);
+    if (found == contacts.end() || *found == link.contact) continue;
+    runtime_.info("the witness of host {} has a new key or address", found->host);
+    link.contact = *found;
+    link.overdue.reset();
+    link.timeouts = 0;
+    dial(index);
+  }
+}
+
+void Witnesses::on_predecessors_final_copy(const Digest& digest) {
+  predecessors_final_copy_ = digest;
+  consider_reading_done();
 }
 
 void Witnesses::enter(Link& link, Link::State state) {
@@ -70,7 +90,8 @@ void Witnesses::resume_writing(Link& link) {
 }
 
 void Witnesses::on_shown(Link& link, const ShownCopy& shown) {
-  if (link.state != Link::State::dialling) return;
+  // A connection may show its copy late, when a newer dial has already failed.
+  if (link.is_up()) return;
   enter(link, Link::State::idle);
   link.overdue.reset();
   link.has_answered = true;
@@ -89,11 +110,45 @@ void Witnesses::on_shown(Link& link, const ShownCopy& shown) {
     if (has_news) write_back();
     return;
   }
+  if (is_copy) link.shown = digest_of_whole(shown.pieces.front());
+  consider_reading_done();
+}
+
+void Witnesses::consider_reading_done() {
+  if (has_read_ || final_copy_ || count() == 0) return;
   const auto copies = static_cast<std::size_t>(std::ranges::count(links_by_index_, true, &Link::had_copy));
+  const bool has_final_copy = predecessors_final_copy_ &&
+                              std::ranges::count(links_by_index_, predecessors_final_copy_, &Link::shown) > 0;
   // Two of four may never have been reached, and would otherwise be waited for for ever.
-  has_read_ = copies + 1 >= count() || (copies >= WitnessLimits::write_quorum &&
+  has_read_ = copies + 1 >= count() || ((copies >= WitnessLimits::write_quorum || has_final_copy) &&
                                         std::ranges::all_of(links_by_index_, &Link::has_answered));
   if (has_read_) write_back();
+}
+
+Digest Witnesses::digest_of_whole(ByteView whole) const {
+  return sha256({encode(VoterId{hello_.lease.terms.incarnation, hello_.first_key}), whole});
+}
+
+// One copy alone may lack votes that only the lost witnesses had. This process knows better, and dead hosts
+// are seldom replaced before its lease ends. So it leaves that knowledge with its agent, off the disk.
+Time Witnesses::consider_final_copy() {
+  const LeaseTerms& lease = hello_.lease.terms;
+  const Time now = runtime_.now();
+  const Time due = lease.expires - std::min(final_copy_margin, (lease.expires - lease.starts) / 4);
+  const Time probe_at = due - answer_timeout - OwnPauses::beat;
+  if (now < probe_at) return probe_at;
+  if (final_copy_ || now >= lease.expires) return never;
+  // Only a write shows that an idle witness has lost power.
+  if (!std::exchange(has_probed_, true) && has_read_ && unwitnessed_.empty()) write_back();
+  if (now < due) return due;
+  const auto up = static_cast<std::size_t>(std::ranges::count_if(links_by_index_, &Link::is_up));
+  if (!has_read_) {
+    final_copy_ = predecessors_final_copy_;
+  } else if (up < WitnessLimits::write_quorum) {
+    final_copy_ = digest_of_whole(encode(copy_.whole()));
+    write_back();
+  }
+  return never;
 }
 
 // What a process finds may have reached only its own disk, or only one witness.
@@ -114,7 +169,7 @@ void Witnesses::on_stored(Link& link, Serial serial) {
   stored.reserve(count());
   for (const Link& one : links_by_index_) stored.push_back(one.stored);
   const Serial reached = nth_highest(std::move(stored), WitnessLimits::write_quorum);
-  if (reached <= witnessed_serial_) return;
+  if (reached <= witnessed_serial_ || final_copy_) return;
   if (now >= hedge_at()) {
     for (Link& one : links_by_index_) one.is_preferred = one.stored >= reached;
   }
@@ -161,7 +216,23 @@ Time Witnesses::hedge_at() const {
   return unwitnessed_.front().since + std::clamp(hedge_factor * save_time_, min_hedge, max_hedge);
 }
 
+// An answer may be waiting to be read. Giving up on it would take a new connection, and so the host's agent.
+void Witnesses::discount_own_pause() {
+  if (!pauses_.look(runtime_.now()) || !began_) return;
+  pauses_.discount(*began_);
+  for (Unwitnessed& one : unwitnessed_) pauses_.discount(one.since);
+  for (Link& link : links_by_index_) {
+    pauses_.discount(link.since);
+    pauses_.discount(link.last_idle);
+  }
+}
+
 Time Witnesses::poll(LogMark log_synced) {
+  discount_own_pause();
+  if (final_copy_) {
+    unsynced_states_.clear();
+    held_back_.clear();
+  }
   for (; !unsynced_states_.empty() && unsynced_states_.front().first <= log_synced;
        unsynced_states_.pop_front())
     copy_.join(unsynced_states_.front().second);
@@ -172,7 +243,7 @@ Time Witnesses::poll(LogMark log_synced) {
   }
   admit_records();
   choose_preferred();
-  Time wake = never;
+  Time wake = std::min(consider_final_copy(), runtime_.now() + OwnPauses::beat);
   for (std::size_t index = 0; index < count(); ++index) wake = std::min(wake, tend(index));
   return wake;
 }
@@ -194,9 +265,14 @@ Time Witnesses::tend(std::size_t index) {
     link.timeouts = std::min(link.timeouts + 1, max_doublings);
     link.overdue = link.sent;
   }
+  dial(index);
+  return now + timeout();
+}
+
+void Witnesses::dial(std::size_t index) {
+  Link& link = links_by_index_[index];
   enter(link, Link::State::dialling);
   links_.dial(index, link.contact, hello_);
-  return now + timeout();
 }
 
 void Witnesses::send(std::size_t index) {
@@ -226,11 +302,19 @@ bool Witnesses::is_stuck() const {
   return since < runtime_.now() - stuck_after;
 }
 
-std::size_t Witnesses::unreached() const {
-  if (!began_) return 0;
-  const Time long_ago = runtime_.now() - unreached_after;
-  return std::ranges::count_if(links_by_index_,
-                               [&](const Link& link) { return !link.is_up() && link.last_idle < long_ago; });
+std::vector<WitnessStatus> Witnesses::statuses() const {
+  std::vector<WitnessStatus> all;
+  for (const Link& link : links_by_index_) {
+    all.push_back({link.contact, link.has_answered ? WitnessReach::reached : WitnessReach::awaited});
+    if (began_ && !link.is_up() && link.last_idle < runtime_.now() - unreached_after)
+      all.back().reach = WitnessReach::unreached;
+  }
+  return all;
+}
+
+bool Witnesses::lacks_copies() const {
+  return !has_read_ && !final_copy_ && is_stuck() &&
+         std::ranges::all_of(links_by_index_, &Link::has_answered);
 }
 
 }  // namespace keelhold

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/own_pauses.hpp"
 #include "base/runtime.hpp"
 #include "protocol/witness_messages.hpp"
 #include "storage/vote_copy.hpp"
@@ -13,9 +14,9 @@ namespace keelhold {
 //
 // Invariants:
 // - A record counts as witnessed once two witnesses have synced a copy that covers it.
-// - A resumed process writes nothing until it has read copies from all its witnesses but one, or from two
-// once
-//   every witness has answered. Any two that were written meet those, so it then knows every vote that left.
+// - A resumed process writes nothing until it knows every vote that left. That takes copies from all its
+//   witnesses but one. Once every witness has answered, two copies will do, or its predecessor's final copy.
+// - Once a process has declared a copy final, nothing more counts as witnessed.
 // - Every copy that is shown is joined, however late, and the result is written back before the next vote.
 //
 // Each record goes at once to two preferred witnesses, as a delta. The others are brought up to date ten
@@ -28,6 +29,11 @@ class Witnesses {
   // written before only if `is_first_process`, whose key is new.
   void start(WitnessHello hello, const std::vector<WitnessContact>& contacts, const VotePiece& logged,
              bool is_first_process);
+
+  // Where the witnesses of the seat's hosts are now. A replaced host is a witness that has lost its files.
+  void on_contacts(const std::vector<WitnessContact>& contacts);
+  // The final_copy() of the process just before this one, by the word of the host's agent.
+  void on_predecessors_final_copy(const Digest& digest);
 
   void on_message(std::size_t index, const FromWitness& message);
   void on_down(std::size_t index);
@@ -52,8 +58,11 @@ class Witnesses {
   Duration save_time() const { return save_time_; }
   Duration last_save_time() const { return last_save_time_; }
   std::size_t count() const { return links_by_index_.size(); }
-  // Those that have been out of reach for some seconds.
-  std::size_t unreached() const;
+  std::vector<WitnessStatus> statuses() const;
+  // Every witness has answered, and a vote may be missing from all that they have shown.
+  bool lacks_copies() const;
+  // Declared as the lease ends, if too few witnesses are up for the next process to find two copies.
+  const std::optional<Digest>& final_copy() const { return final_copy_; }
 
  private:
   // A serial names one state of the copy. It rises with each record.
@@ -70,6 +79,7 @@ class Witnesses {
     bool is_preferred = false;
     bool has_answered = false;
     bool had_copy = false;
+    std::optional<Digest> shown;    // of the whole with which its copy began
     std::optional<Serial> overdue;  // the last connection may still answer this, until the next is made
     // Of this connection.
     Serial sent = 0;
@@ -89,6 +99,10 @@ class Witnesses {
 
   void enter(Link& link, Link::State state);
   void on_shown(Link& link, const ShownCopy& shown);
+  void consider_reading_done();
+  Digest digest_of_whole(ByteView whole) const;
+  Time consider_final_copy();
+  void discount_own_pause();
   static void resume_writing(Link& link);
   void on_stored(Link& link, Serial serial);
   void write_back();
@@ -96,6 +110,7 @@ class Witnesses {
   void choose_preferred();
   Time hedge_at() const;
   Time tend(std::size_t index);
+  void dial(std::size_t index);
   void send(std::size_t index);
 
   Runtime& runtime_;
@@ -103,10 +118,14 @@ class Witnesses {
   WitnessHello hello_;
   std::vector<Link> links_by_index_;
   std::optional<Time> began_;  // at the first poll
+  OwnPauses pauses_{runtime_.now()};
 
   VoteCopy copy_;
   bool has_read_ = false;
   bool has_news_ = false;
+  std::optional<Digest> predecessors_final_copy_;
+  bool has_probed_ = false;  // its witnesses, before its lease ends
+  std::optional<Digest> final_copy_;
   std::deque<std::pair<LogMark, VoteBasis>> unsynced_states_;
   // These wait for the block that began their epoch to be synced.
   std::deque<std::pair<LogMark, VoteRecord>> held_back_;

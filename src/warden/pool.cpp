@@ -105,6 +105,12 @@ void Pool::on_report(HostId host, AgentReport report) {
   for (ReplicaDisk& replica : state_.replicas) {
     const BayReport* said = replica.disk.leased ? bay(replica.disk.place) : nullptr;
     if (said != nullptr && said->process) allow_for_slow_start(replica.disk, *said->process);
+    const ReplicaReport* own = replica.disk.place.host == host ? replica_report(replica.disk) : nullptr;
+    if (own == nullptr) continue;
+    for (const WitnessStatus& witness : own->disk.witnesses) {
+      // One that is known to be down is passed over only for as long as it is.
+      if (has_witness(witness.contact.host)) unreached_.on_status(host, witness, runtime_.now());
+    }
   }
 }
 
@@ -120,8 +126,9 @@ void Pool::count_crashes(HostId host) {
   });
 }
 
-void Pool::on_wake() {
-  for (Host& host : hosts_) host.heard = runtime_.now();
+void Pool::discount_own_pause() {
+  if (!pauses_.look(runtime_.now())) return;
+  for (Host& host : hosts_) pauses_.discount(host.heard);
 }
 
 bool Pool::is_silent(HostId host) const {
@@ -243,6 +250,7 @@ std::string Pool::variant_after(HostId host, const std::string& last, const std:
 }
 
 bool Pool::has_witness(HostId host) const {
+  if (host >= hosts_.size()) return false;
   const AgentReport* said = report(host);
   return settings_.hosts[host].role != Role::door && said != nullptr && said->witness.trouble.empty();
 }
@@ -255,11 +263,13 @@ std::vector<HostId> Pool::choose_witnesses(HostId own) const {
   for (HostId host = 0; host < static_cast<HostId>(count); ++host) {
     if (host != own && settings_.hosts[host].role != Role::door) chosen.push_back(host);
   }
+  const auto misses = [&, now = runtime_.now()](HostId host) { return unreached_.misses(own, host, now); };
   std::ranges::sort(chosen, {}, [&](HostId host) {
-    return std::tuple(!has_witness(host), settings_.hosts[host].role != Role::replica,
+    return std::tuple(!has_witness(host), misses(host), settings_.hosts[host].role != Role::replica,
                       (own + count - host) % count);
   });
-  const auto serving = std::ranges::count_if(chosen, [&](HostId host) { return has_witness(host); });
+  const auto serving = std::ranges::count_if(
+      chosen, [&](HostId host) { return has_witness(host) && !misses(host).from_any_host; });
   const auto wanted =
       std::clamp<std::size_t>(serving, WitnessLimits::write_quorum + 1, WitnessLimits::max_witnesses);
   chosen.resize(std::min(chosen.size(), wanted));
@@ -353,6 +363,19 @@ void Pool::send_orders(WardenLinks& links) {
       send(disk, Relay{disk.place.bay, disk.order.serial, std::move(grant)}, links);
     }
   });
+  for (const ReplicaDisk& replica : state_.replicas) send_witness_contacts(replica.disk, links);
+}
+
+void Pool::send_witness_contacts(const Disk& disk, WardenLinks& links) {
+  const ReplicaReport* said = replica_report(disk);
+  if (said == nullptr) return;
+  const WitnessContacts present{witness_contacts(settings_)};
+  const auto is_outdated = [&](const WitnessStatus& known) {
+    const auto found = std::ranges::find(present.contacts, known.contact.host, &WitnessContact::host);
+    return found != present.contacts.end() && *found != known.contact;
+  };
+  if (std::ranges::any_of(said->disk.witnesses, is_outdated))
+    send(disk, Relay{disk.place.bay, disk.order.serial, present}, links);
 }
 
 void Pool::send_drain(const Disk& disk, std::optional<Time> ends, WardenLinks& links,

@@ -2,12 +2,14 @@
 
 #include <map>
 
+#include "base/own_pauses.hpp"
 #include "base/runtime.hpp"
 #include "warden/clock_check.hpp"
 #include "warden/links.hpp"
 #include "warden/schedule.hpp"
 #include "warden/state.hpp"
 #include "warden/status.hpp"
+#include "warden/unreached_witnesses.hpp"
 
 namespace keelhold {
 
@@ -38,8 +40,8 @@ class Pool {
        const ClockCheck& clocks, WardenState& state);
 
   void on_report(HostId host, AgentReport report);
-  // The warden itself has stood still, so the silence until now says nothing about any host.
-  void on_wake();
+  // At the start of each of the warden's polls.
+  void discount_own_pause();
 
   // Null unless the host answers.
   const AgentReport* report(HostId host) const;
@@ -108,6 +110,7 @@ class Pool {
   const ProcessReport* process(const Disk& disk) const;
   Condition condition_after_start(const Disk& disk, const BayReport& bay) const;
   void order(Disk& disk, decltype(BayOrder::action) action);
+  void send_witness_contacts(const Disk& disk, WardenLinks& links);
   void send(const Disk& disk, const ToAgent& message, WardenLinks& links);
 
   const Cluster& cluster_;
@@ -118,6 +121,8 @@ class Pool {
   WardenState& state_;
   Schedule schedule_;
   std::vector<Host> hosts_;
+  OwnPauses pauses_{runtime_.now()};
+  UnreachedWitnesses unreached_;
   std::map<Place, Sent> sent_;
 };
 

@@ -19,6 +19,13 @@ constexpr Duration lag_patience = 10s;
 // A warden that has not looked for this long may have stood still itself.
 constexpr Duration lag_look_gap = 2s;
 
+// A replica that lacks two could vote, but not resume after a stop.
+bool lacks_two_witnesses(const ReplicaReport& report, std::initializer_list<WitnessReach> lacking) {
+  return std::ranges::count_if(report.disk.witnesses, [&](const WitnessStatus& witness) {
+           return std::ranges::count(lacking, witness.reach) > 0;
+         }) >= 2;
+}
+
 }  // namespace
 
 void ReplicaKeeper::decide() {
@@ -263,7 +270,8 @@ void ReplicaKeeper::tend_successor(Rebuild& rebuild, ReplicaDisk& successor) {
     return abandon(rebuild, successor, "it is unfit to vote");
   }
   if (successor.offered) return;
-  if (report != nullptr && report->disk.lacks_witnesses)
+  if (report != nullptr &&
+      (report->disk.lacks_witnesses || lacks_two_witnesses(*report, {WitnessReach::unreached})))
     return abandon(rebuild, successor, "too few of its witnesses answer it");
   if (!must_reach_ && watch_.header()) must_reach_ = watch_.header()->height;
   if (!is_ready(report)) {
@@ -283,7 +291,8 @@ void ReplicaKeeper::tend_successor(Rebuild& rebuild, ReplicaDisk& successor) {
 // A successor that has met only other successors believes that it has caught up.
 bool ReplicaKeeper::is_ready(const ReplicaReport* successor) const {
   return successor != nullptr && successor->phase == ReplicaPhase::ready && must_reach_ &&
-         successor->executed >= *must_reach_;
+         successor->executed >= *must_reach_ &&
+         !lacks_two_witnesses(*successor, {WitnessReach::awaited, WitnessReach::unreached});
 }
 
 void ReplicaKeeper::abandon(Rebuild& rebuild, ReplicaDisk& successor, std::string_view why) {
@@ -422,11 +431,24 @@ bool ReplicaKeeper::has_stood_still() const {
   return !watch_.has_read(test_read_) && runtime_.now() > test_read_asked_ + test_read_patience;
 }
 
-bool ReplicaKeeper::is_any_witness_down() const {
-  for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
-    if (settings_.hosts[host].role != Role::door && !pool_.has_witness(host)) return true;
+void ReplicaKeeper::describe_witnesses(const DiskReport& disk, std::vector<Alarm>& alarms) const {
+  std::vector<std::string> names;
+  for (const WitnessStatus& witness : disk.witnesses) {
+    // A witness or a host that is known to be down has its own alarm.
+    if (witness.reach == WitnessReach::unreached && pool_.has_witness(witness.contact.host))
+      names.push_back(settings_.hosts[witness.contact.host].name);
   }
-  return false;
+  if (!names.empty()) {
+    alarms.push_back({"witness_down",
+                      fmt::format("the replica cannot reach {} of its {} witnesses, though they run: on {}",
+                                  names.size(), disk.witnesses.size(), fmt::join(names, ", "))});
+  }
+  if (disk.lacks_copies) {
+    alarms.push_back({"witness_down",
+                      "too few witnesses still have the replica's votes, so it cannot tell whether its disk "
+                      "is old, and waits for a rebuild. If the cluster stays stopped with every host up, "
+                      "wipe nothing, and run `keelhold recover` on all seats' disks"});
+  }
 }
 
 // The replica may lie. A cluster that has stopped orders no read, and one that is merely idle does.
@@ -500,11 +522,7 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
       if (disk.bad_files > 0)
         alarm("disk_damaged",
               fmt::format("{} of the replica's files are damaged or unreadable", disk.bad_files));
-      // A witness or a host that is known to be down has its own alarm.
-      if (disk.unreached_witnesses > 0 && !is_any_witness_down()) {
-        alarm("witness_down", fmt::format("the replica cannot reach {} of its {} witnesses, though they run",
-                                          disk.unreached_witnesses, disk.witnesses));
-      }
+      describe_witnesses(disk, status.alarms);
       if (disk.missing_block && has_stood_still()) {
         alarm("batches_lost",
               fmt::format("the cluster has stopped: no replica that answers has all of block {}",

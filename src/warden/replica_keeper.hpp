@@ -49,7 +49,7 @@ class ReplicaKeeper : Keeper {
   bool has_drained(Rebuild& rebuild);
   bool claims_standstill() const;
   bool has_stood_still() const;
-  bool is_any_witness_down() const;
+  void describe_witnesses(const DiskReport& disk, std::vector<Alarm>& alarms) const;
   bool has_forgotten_incumbent() const;
   void check_claim_of_standstill();
 

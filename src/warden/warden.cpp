@@ -17,8 +17,6 @@ namespace {
 
 constexpr Duration beat = 100ms;
 constexpr Duration submit_beat = 250ms;
-// A longer gap between polls means that the warden itself stood still.
-constexpr Duration own_pause = 1s;
 constexpr Duration cluster_silence_limit = 5s;
 // One wrong clock cannot have put a confirmed time further than this ahead of a right clock.
 constexpr Duration future_margin = ClockCheck::error_max + limits::clock_skew;
@@ -83,7 +81,6 @@ struct Warden::Parts {
   WardenState state;
 
   Time unconfirmed_until = runtime.now();  // when the clock was last seen not to be confirmed
-  Time last_poll = runtime.now();
   Time next_submit{};
   bool owes_rebuild = false;  // an operator has asked for one since this warden started
 
@@ -331,7 +328,7 @@ bool Warden::is_saved() const {
 Time Warden::poll() {
   Parts& parts = *parts_;
   const Time now = parts.runtime.now();
-  if (now - std::exchange(parts.last_poll, now) > own_pause) parts.pool.on_wake();
+  parts.pool.discount_own_pause();
   if (const auto appointed = parts.check_still_appointed(); !appointed) {
     parts.runtime.halt(appointed.error());
     return never;

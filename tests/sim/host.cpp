@@ -147,7 +147,7 @@ void Host::tell(Bay bay, const ToProcess& message) {
   while_alive(bay, pipe_delay, [this, bay, copy = over_the_wire(message)] {
     if (const auto* grant = std::get_if<Grant>(&copy)) return launch(bay, *grant);
     Process* running = process(bay);
-    running->runtime().post(0us, [running, copy] { running->drain(std::get<Drain>(copy)); });
+    running->runtime().post(0us, [running, copy] { running->tell(copy); });
   });
 }
 

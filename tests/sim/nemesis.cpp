@@ -276,6 +276,7 @@ void Nemesis::strike_witness(Fault fault, SeatMachines& seat) {
     // Its replica may then find too few copies to resume. It stays under every check of its votes.
     note("loses its files");
     lost_copies_.insert(seat.seat());
+    if (random_.percent(50)) return seat.replace_witness(host);
     host.crash_witness();
     witness.files.wipe();
   }

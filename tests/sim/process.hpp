@@ -52,7 +52,9 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   // To its agent, past the hook.
   void report(FromProcess report) { on_report_(std::move(report)); }
 
-  void drain(const Drain& drain) { door_ ? door_->drain(drain) : replica_->on_drain(drain); }
+  void tell(const ToProcess& message) {
+    door_ ? door_->drain(std::get<Drain>(message)) : replica_->on_control(message);
+  }
 
   bool is_voting() const {
     return runtime_.running() && replica_ && replica_->phase() == ReplicaPhase::voting;

@@ -117,6 +117,16 @@ void SeatMachines::replace_warden(const SigningKey& key, const SignedWardenList&
   boot_warden();
 }
 
+void SeatMachines::replace_witness(Host& host) {
+  host.crash_witness();
+  host.witness().files.wipe();
+  const auto found = std::ranges::find_if(hosts_, [&](const auto& one) { return one.get() == &host; });
+  --settings_.hosts.at(found - hosts_.begin()).witness.port;
+  if (!running_) return;
+  stop_warden();
+  boot_warden();
+}
+
 void SeatMachines::set_warden_clock(Duration skew) {
   warden_skew_ = skew;
   if (!running_ || !running_->runtime.running() || running_->runtime.set_clock(skew)) return;

@@ -26,6 +26,9 @@ class SeatMachines final : WardenLinks {
   Duration warden_skew() const { return warden_skew_; }
   // The warden's machine is gone, with all that it knew, and the one that `wardens` names starts.
   void replace_warden(const SigningKey& key, const SignedWardenList& wardens);
+  // As when its host is replaced: the witness there has no files, and a replica finds it only by a contact
+  // that the warden, which is restarted for that, has to give it.
+  void replace_witness(Host& host);
   // From the warden's next start.
   void set_period(Duration period) { settings_.period = period; }
 

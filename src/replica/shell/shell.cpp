@@ -43,8 +43,8 @@ void ReplicaShell::run(Replica& replica, PeerLogic& peer_logic, CallerLogic& cal
     if (std::exchange(reported, replica.phase()) != replica.phase()) process_->report(report());
     return next;
   };
-  process_->run(
-      {.poll = poll, .report = report, .on_drain = [&](const Drain& drain) { replica.on_drain(drain); }});
+  const auto on_control = [&](const ToProcess& message) { replica.on_control(message); };
+  process_->run({.poll = poll, .report = report, .on_drain = on_control, .on_witness_news = on_control});
 }
 
 }  // namespace keelhold

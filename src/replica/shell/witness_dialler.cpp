@@ -10,6 +10,7 @@ constexpr FrameLimits witness_limits{.frame_bytes = WitnessLimits::message_bytes
 }  // namespace
 
 void WitnessDialler::dial(std::size_t index, const WitnessContact& contact, const WitnessHello& hello) {
+  if (std::exchange(contacts_.at(index), contact) != contact) links_.at(index).reset();
   // Whoever could answer in a witness's place could keep nothing, or show an old copy.
   const auto is_witness = [key = contact.key](const PublicKey& peer_key, ByteView /*hello*/) {
     return peer_key == key;

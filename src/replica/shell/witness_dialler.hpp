@@ -24,6 +24,7 @@ class WitnessDialler final : public WitnessLinks {
   const SigningKey& key_;
   Witnesses* logic_ = nullptr;
   Handshaker handshaker_{1, Priority::normal};
+  std::array<WitnessContact, WitnessLimits::max_witnesses> contacts_;  // as last dialled
   std::array<std::unique_ptr<WitnessLink>, WitnessLimits::max_witnesses> links_;
   // Each takes its link's place once it is up. A message on the old link cancels it.
   std::array<std::unique_ptr<WitnessLink>, WitnessLimits::max_witnesses> dials_;

@@ -101,6 +101,28 @@ TEST_F(Agents, FallSilentWhileAKilledProcessDoesNotEnd) {
   EXPECT_GT(reports, 0);
 }
 
+TEST_F(Agents, TellOnlyTheVeryNextProcessOfAFinalCopy) {
+  start_process();
+  ASSERT_EQ(after(grant(key)), Acts{"tell"});
+  agent.on_process_message(0, ReplicaReport{.disk = {.final_copy = Digest{1}}});
+  for (const u64 serial : {6, 7}) {
+    agent.on_exit(0, "exit status 0");
+    ASSERT_EQ(after(BayOrder{0, serial, Start{}}), Acts{"start"});
+    agent.on_process_message(0, Born{key});
+    EXPECT_EQ(after(Relay{0, serial, grant(key).message}), Acts(serial == 6 ? 2 : 1, "tell"));
+  }
+}
+
+TEST_F(Agents, CountTheirOwnPauseNeitherForNorAgainstASilentProcess) {
+  start_process();
+  ASSERT_EQ(after(grant(key)), Acts{"tell"});
+  after(6s);
+  runtime.pause_for(20s);
+  after(21s);
+  EXPECT_GT(bay.process->silent_for, 7s);
+  EXPECT_LT(bay.process->silent_for, 9s);
+}
+
 TEST_F(Agents, TakeNoExitAtTheEndOfALeaseForACrash) {
   start_process();
   ASSERT_EQ(after(grant(key)), Acts{"tell"});

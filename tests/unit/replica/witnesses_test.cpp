@@ -28,7 +28,7 @@ struct ReplicasWitnesses : testing::Test, WitnessLinks {
   void send(std::size_t index, const StorePiece& message) override { sent.at(index).push_back(message); }
 
   void start(bool is_first_process, const VotePiece& logged = {}) {
-    witnesses.start({}, std::vector<WitnessContact>(4, {0, {1, 1}}), logged, is_first_process);
+    witnesses.start(hello, std::vector<WitnessContact>(4, {0, {1, 1}}), logged, is_first_process);
     runtime.drive([this] { return witnesses.poll(log_synced); });
     settle();
   }
@@ -72,6 +72,7 @@ struct ReplicasWitnesses : testing::Test, WitnessLinks {
   fakes::Scheduler scheduler;
   fakes::FakeRuntime runtime{scheduler};
   Witnesses witnesses{runtime, *this};
+  WitnessHello hello;
   std::array<int, 4> dials{};
   std::array<std::vector<StorePiece>, 4> sent;
   LogMark last_mark = 0;
@@ -154,6 +155,53 @@ TEST_F(ReplicasWitnesses, AnAnswerAfterTheTimeoutCountsAndItsConnectionIsUsedAga
   answer(0);
   answer(1);
   EXPECT_EQ(witnesses.witnessed(), second);
+}
+
+TEST_F(ReplicasWitnesses, ACopyThatIsShownAfterANewerDialHasFailedCounts) {
+  start(true);
+  settle(3s);
+  witnesses.on_down(0);
+  show(0, {});
+  EXPECT_EQ(sent[0].size(), 1U);
+}
+
+TEST_F(ReplicasWitnesses, ItsOwnPauseCountsAgainstNoWitness) {
+  start_and_write_to_all();
+  vote(lock_at(1));
+  runtime.pause_for(1min);
+  settle(1min + 1s);
+  EXPECT_EQ(dials, (std::array{1, 1, 1, 1}));
+  EXPECT_FALSE(witnesses.is_stuck());
+  settle(5s);
+  EXPECT_GT(dials[0], 1);
+  EXPECT_TRUE(witnesses.is_stuck());
+}
+
+TEST_F(ReplicasWitnesses, NoVoteCountsOnceACopyIsDeclaredFinal) {
+  hello.lease.terms.starts = scheduler.now();
+  hello.lease.terms.expires = scheduler.now() + 20s;
+  start_and_write_to_all();
+  for (const std::size_t index : {1, 2, 3}) witnesses.on_down(index);
+  settle(17s);
+  ASSERT_FALSE(witnesses.final_copy());
+  settle(1100ms);
+  ASSERT_TRUE(witnesses.final_copy());
+  const LogMark mark = vote(lock_at(1));
+  show(1, {{.records = {lock_at(2)}}});
+  EXPECT_TRUE(witnesses.take_news());
+  for (const std::size_t index : {0, 1, 0, 1}) answer(index);
+  EXPECT_LT(witnesses.witnessed(), mark);
+  EXPECT_FALSE(witnesses.is_ready());
+}
+
+TEST_F(ReplicasWitnesses, OneCopyIsNotEnoughIfAnotherWasFinal) {
+  start(false);
+  witnesses.on_predecessors_final_copy(Digest{1});
+  show(0, {{.records = {lock_at(1)}}});
+  for (const std::size_t index : {1, 2, 3}) show(index, {});
+  settle(6s);
+  EXPECT_FALSE(has_written());
+  EXPECT_TRUE(witnesses.lacks_copies());
 }
 
 TEST_F(ReplicasWitnesses, AResumedProcessReadsAllButOneBeforeItWritesAndJoinsThem) {

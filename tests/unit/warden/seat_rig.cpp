@@ -62,6 +62,7 @@ void RigHost::tell(Bay bay, const ToProcess& message) {
     process.successor = drain->successor;
     return;
   }
+  if (!std::holds_alternative<Grant>(message)) return;
   rig_.check_grant(std::get<Grant>(message), disks.at(bay));
   disks.at(bay).grant = process.grant = std::get<Grant>(message);
   process.granted = runtime_->now();
