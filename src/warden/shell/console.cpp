@@ -7,7 +7,8 @@
 namespace keelhold {
 namespace {
 
-constexpr std::size_t most_callers = 64;
+// Counted for each key, so that whoever has the watchers' cannot displace the office.
+constexpr std::ptrdiff_t max_callers_per_key = 64;
 constexpr Duration redial_beat = 25ms;
 constexpr FrameLimits warden_limits{.frame_bytes = 1 * kib, .send_queue_bytes = 4 * mib};
 constexpr FrameLimits caller_limits{.frame_bytes = 4 * mib, .send_queue_bytes = 1 * kib};
@@ -63,7 +64,9 @@ std::vector<std::optional<WardenStatus>> ask_wardens(const std::vector<WardenCon
 void ConsoleServer::accept(Session session) {
   const bool may_rebuild = session.peer_key == console_key_;
   if (!may_rebuild && session.peer_key != watcher_key_) return;
-  if (callers_.size() >= most_callers) callers_.erase(callers_.begin());
+  const auto has_same_key = [&](const auto& other) { return other.second.is_watcher != may_rebuild; };
+  if (std::ranges::count_if(callers_, has_same_key) >= max_callers_per_key)
+    callers_.erase(std::ranges::find_if(callers_, has_same_key));
   const u64 id = ++last_caller_;
   using CallerLink = Link<ToWarden, WardenStatus>;
   callers_[id].is_watcher = !may_rebuild;
