@@ -1,8 +1,25 @@
 #include "cluster/deploy.hpp"
 #include "cli/options.hpp"
 #include "cluster/sites.hpp"
+#include "protocol/limits.hpp"
+#include "protocol/wardens.hpp"
 
 namespace keelhold::cli {
+namespace {
+
+// The wardens of f seats may be stolen together, and each lease must carry the signed list of their heirs.
+// Only a new cluster is asked: one that is founded must still be joined, upgraded and recovered.
+Expected<> check_wardens_are_replaceable(const ClusterPlan& plan) {
+  SignedWardenList wardens;
+  wardens.list.appointments.resize((std::clamp<std::size_t>(plan.seats.size(), 4, limits::seats) - 1) / 3);
+  const std::size_t max_threshold =
+      (limits::warden_list_bytes - encoded_size(wardens)) / encoded_size(OperatorSignature{});
+  if (plan.operator_threshold <= max_threshold) return {};
+  return failure("operator_threshold must be at most {} for {} seats, or lost wardens could not be replaced",
+                 max_threshold, plan.seats.size());
+}
+
+}  // namespace
 
 Action deploy_command(CLI::App& command) {
   auto directory = std::make_shared<std::filesystem::path>();
@@ -16,6 +33,7 @@ Action deploy_command(CLI::App& command) {
     const ClusterDirectory cluster(*directory);
     const auto plan = load_plan(*plan_file);
     KEELHOLD_TRY(plan);
+    KEELHOLD_TRY(check_wardens_are_replaceable(*plan));
     KEELHOLD_TRY(cluster.check_vacant());
     if (*images) KEELHOLD_TRY(check_runnable(**images));
     const auto founding = deploy(*plan, images->value_or(built_images(plan->drill)), cluster);
