@@ -1,0 +1,16 @@
+"""Marks a test of an open bug. Only expect() may fail in it: a failed assert or wait is still a failure."""
+
+import pytest
+
+
+class StillOpenError(Exception):
+    """The right behaviour did not show."""
+
+
+def known_bug(name):
+    return pytest.mark.xfail(strict=True, raises=StillOpenError, reason=name)
+
+
+def expect(condition, what):
+    if not condition:
+        raise StillOpenError(what)

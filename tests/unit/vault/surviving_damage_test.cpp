@@ -1,0 +1,118 @@
+// Damage that leaves all that is needed intact somewhere.
+
+#include "fakes/known_bug.hpp"
+#include "unit/vault/history_world.hpp"
+
+namespace keelhold::history_test {
+namespace {
+
+// Offsets in an object's header.
+constexpr u64 size_field = 18;
+constexpr u64 first_root = size_field + sizeof(u64);
+
+// With `true`, the last seat is spared the damage, and the bug does not show.
+class SurvivingDamage : public HistoryWorld, public testing::WithParamInterface<bool> {
+ protected:
+  // The replicas have dropped the early segments and pages, and the last page is open.
+  void SetUp() override {
+    start_vaults();
+    grow_to_segments(41);
+    for (Seat seat = 0; seat < seats; ++seat) ASSERT_TRUE(vault_fills(seat));
+    scheduler.run_for(1s);
+    for (auto& disk : replica_disks) ASSERT_TRUE(disk.sync_names());
+  }
+
+  static bool spares_a_seat() { return GetParam(); }
+  static Seat damaged_seats() { return spares_a_seat() ? seats - 1 : seats; }
+
+  void damage_root(Seat seat, ObjectKind kind, NodeId node, u64 child) {
+    const std::string file = fakes::newest_file(stores[seat], kind, node).value();
+    stores[seat].flip_bit(file, 8 * (first_root + child * sizeof(Digest)));
+  }
+
+  // So that no process remembers a root.
+  void restart_and_scrub() {
+    for (auto& vault : vaults) vault.reset();
+    for (Seat seat = 0; seat < seats; ++seat) start_replica(seat);
+    start_vaults();
+    scheduler.run_for(30s);
+  }
+
+  void expect_repair() {
+    EXPECT_EQ(vaults[0]->vault.report().lost, std::vector<NodeId>{});
+    EXPECT_GT(vaults[0]->vault.report().repaired, 0U);
+    EXPECT_TRUE(vault_fills(0, 0s));
+  }
+};
+
+TEST_P(SurvivingDamage, APageIsMadeAgainFromItsSegments) {
+  for (Seat seat = 0; seat < damaged_seats(); ++seat) {
+    damage_root(seat, ObjectKind::page, {1, 1}, seat);
+    damage_root(seat, ObjectKind::index, {1, 1}, seat);
+  }
+  restart_and_scrub();
+  const KnownBug known("W730", !spares_a_seat());
+  expect_repair();
+}
+
+TEST_P(SurvivingDamage, ASegmentHealsIfEachRootAndChunkIsIntactSomewhere) {
+  for (Seat seat = 0; seat < damaged_seats(); ++seat) {
+    damage(stores[seat], 2, (seat + 1) % seats);
+    damage_root(seat, ObjectKind::segment, {0, 2}, seat);
+  }
+  restart_and_scrub();
+  const KnownBug known("W731", !spares_a_seat());
+  expect_repair();
+}
+
+TEST_P(SurvivingDamage, AnIntactEntryIsServedBesideALostChunk) {
+  for (Seat seat = 0; seat < damaged_seats(); ++seat) damage(stores[seat], 2, 0);
+  restart_and_scrub();
+  expect_verdict(0, 3 * segment_entries, entries.size());
+  const KnownBug known("W732", !spares_a_seat());
+  expect_verdict(0, 3 * segment_entries - 1, entries.size());
+}
+
+INSTANTIATE_TEST_SUITE_P(SparingASeat, SurvivingDamage, testing::Bool(), testing::PrintToStringParamName());
+
+using FlippedSize = SurvivingDamage;
+
+TEST_F(FlippedSize, IsNeitherStoredInAnIndexNorReported) {
+  // The scrub of a large store would come hours later.
+  start_vault(1, {.scrub_bytes_per_second = 0, .period = 10s});
+  ASSERT_TRUE(vault_fills(1));
+  stores[1].flip_bit(fakes::segment_file(stores[1], 40).value(), 8 * size_field + 44);
+  grow_to_segments(44);
+  scheduler.run_for(5s);
+  const auto index_of = [&](Seat seat) {
+    return *stores[seat].peek(fakes::newest_file(stores[seat], ObjectKind::index, {1, 10}).value());
+  };
+  ASSERT_EQ(index_of(0), index_of(2));
+  const KnownBug known("W733");
+  EXPECT_TRUE(index_of(1) == index_of(0));
+  EXPECT_EQ(vaults[1]->vault.report().bytes, vaults[0]->vault.report().bytes);
+}
+
+using LaggingScrub = HistoryWorld;
+
+TEST_F(LaggingScrub, ReachesEverySegmentInTwoPasses) {
+  constexpr SegmentNumber count = 64;
+  start_vaults();
+  grow_to_segments(count);
+  for (Seat seat = 0; seat < seats; ++seat) ASSERT_TRUE(vault_fills(seat));
+  scheduler.run_for(1s);
+  for (SegmentNumber number = 0; number < count; number += 4) damage(stores[0], number, 0);
+  const Vault& vault = vaults[0]->vault;
+  const u64 goal = vault.report().scrubbed + 2 * count;
+  // The store's reads stall, again and again, for longer than a scrub may lag.
+  for (u64 round = 0; round < 2 * count && vault.report().scrubbed < goal; ++round) {
+    vaults[0]->runtime.stall_bulk_read(39'990ms);
+    scheduler.run_for(40s);
+  }
+  ASSERT_GE(vault.report().scrubbed, goal);
+  const KnownBug known("R734");
+  EXPECT_GE(vault.report().repaired + vault.report().damaged.size(), count / 4);
+}
+
+}  // namespace
+}  // namespace keelhold::history_test
