@@ -10,7 +10,7 @@ namespace keelhold {
 // The whole entries with which these untrusted bytes begin.
 std::vector<ByteView> split_entries(ByteView run);
 
-// What a format 1 entry says, in the terms of format 2. It gets no members, sequence numbers or key.
+// What a format 1 entry says, in the terms of format 3. It gets no members, sequence numbers or key.
 Entry restate(const JournalEntry& entry);
 
 // One whole, untrusted entry of either format.

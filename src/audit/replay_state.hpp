@@ -145,7 +145,7 @@ struct PlainState {
   std::vector<Account> accounts;
   std::vector<Gateway> gateways;
 
-  // The rest begins with format 2.
+  // The rest begins with format 3.
   std::vector<Member> members;  // in the order in which they joined
   KeyUses keys;
   std::optional<OpenCall> call;

@@ -1,6 +1,6 @@
 #pragma once
 
-// How the commands show an entry of format 2.
+// How the commands show an entry of format 3.
 
 #include <nlohmann/json.hpp>
 

@@ -29,7 +29,7 @@ OfferResult CheckpointChecker::state_of(u64 slot) {
     return {};
   }
   if (begun->size() >= max_attempts) return {Status::refused, "too many were begun in this period"};
-  return {Status::wanted};
+  return {.status = Status::wanted, .wanted_since = Time{std::chrono::seconds(slot)}};
 }
 
 OfferResult CheckpointChecker::admit_manifest(const ManifestOffer& offer, u64 slot, Time now) {

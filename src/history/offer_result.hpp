@@ -18,6 +18,7 @@ struct OfferResult {
 
   Status status = Status::stored;
   std::string cause;
+  Time wanted_since;  // when the period began whose checkpoint is wanted
 };
 constexpr OfferResult::Status highest(OfferResult::Status /*status*/) {
   return OfferResult::Status::wanted;

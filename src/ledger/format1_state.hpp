@@ -1,6 +1,6 @@
 #pragma once
 
-// Where every format 2 ledger starts: what format 1 ended with, in an upgrade or after invented history. A
+// Where every format 3 ledger starts: what format 1 ended with, in an upgrade or after invented history. A
 // new cluster starts from the same, with no entries.
 
 #include <functional>

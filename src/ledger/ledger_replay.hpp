@@ -11,7 +11,7 @@ class LedgerReplay {
  public:
   explicit LedgerReplay(LedgerState state) : writer_(std::move(state)) {}
 
-  // One whole format 2 entry, for the next position. After a failure the replay is of no further use.
+  // One whole format 3 entry, for the next position. After a failure the replay is of no further use.
   Expected<> add(ByteView entry);
 
   // The entries so far do not end within a call, the closing of a window, or a block's expiries.

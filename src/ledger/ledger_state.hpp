@@ -21,7 +21,7 @@ struct LedgerCounters {
   u64 next_serial = 1;
   u64 era = 0;
   u64 settled_windows = 0;
-  Time last_time;  // of the last format 2 entry
+  Time last_time;  // of the last format 3 entry
   // The last entry that set the time back, and the latest time that any such entry left.
   Position set_back_at = 0;
   Time set_back_from;

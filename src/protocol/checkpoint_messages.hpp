@@ -7,7 +7,9 @@
 
 namespace keelhold {
 
-struct FetchVouchers {};
+struct FetchVouchers {
+  Time period_start;
+};
 
 // The replica has this checkpoint, and signs the digest of its manifest.
 struct Voucher {

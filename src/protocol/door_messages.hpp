@@ -41,7 +41,7 @@ struct FindVerdict {
   Signature signature{};
 };
 
-// A page of the gateway's member's format 2 entries, proved against a recent attested header. A query that
+// A page of the gateway's member's format 3 entries, proved against a recent attested header. A query that
 // does not wait is still held for a moment if no attested header covers its first entry yet.
 struct ReadPage {
   // A waiting query's signature covers its sequence number only to a multiple of this. So a follower's

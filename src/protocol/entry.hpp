@@ -1,6 +1,6 @@
 #pragma once
 
-// What a format 2 entry means. docs/auditor/entries.md says which fields each type uses.
+// What a format 3 entry means. docs/auditor/entries.md says which fields each type uses.
 
 #include "base/signature.hpp"
 #include "protocol/entry_format.hpp"
@@ -221,7 +221,7 @@ struct Entry {
 void append_entry(Bytes& out, const Entry& entry);
 Bytes encode_entry(const Entry& entry);
 
-// The bytes are untrusted, and must be one whole format 2 entry. Each entry has only one encoding.
+// The bytes are untrusted, and must be one whole format 3 entry. Each entry has only one encoding.
 Expected<Entry> decode_entry(ByteView bytes);
 Expected<Entry> decode_entry(const EntryFrame& frame, ByteView tail);
 

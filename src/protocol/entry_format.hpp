@@ -4,7 +4,7 @@
 // docs/auditor/entries.md.
 //
 //   format 1   86 bytes, of which the first is below 7: see JournalEntry
-//   format 2   head (62), seed (16), first side (53), second side (16), tail (0 or more)
+//   format 3   head (62), seed (16), first side (53), second side (16), tail (0 or more)
 
 #include "protocol/key_digest.hpp"
 
@@ -76,7 +76,7 @@ struct SecondSide {
   bool operator==(const SecondSide&) const = default;
 };
 
-// All of a format 2 entry but its tail.
+// All of a format 3 entry but its tail.
 struct EntryFrame {
   static constexpr std::size_t encoded_bytes =
       EntryHead::encoded_bytes + sizeof(BlockSeed) + FirstSide::encoded_bytes + SecondSide::encoded_bytes;

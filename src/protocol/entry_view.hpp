@@ -4,7 +4,7 @@
 
 namespace keelhold {
 
-// A format 2 entry as a member gets it: enough to compute the leaf, with nothing of another member's side.
+// A format 3 entry as a member gets it: enough to compute the leaf, with nothing of another member's side.
 struct EntryView {
   EntryHead head;
   std::variant<Seal, OpenSide<FirstSide>> first;
@@ -24,7 +24,7 @@ struct EntryView {
 // on. Takes one whole entry, and gives nothing in format 1 or if it is malformed.
 std::optional<EntryView> view_of(ByteView entry, std::optional<MemberId> member);
 
-// The view is untrusted. Nothing if it cannot be a format 2 entry's.
+// The view is untrusted. Nothing if it cannot be a format 3 entry's.
 std::optional<Digest> view_leaf(const EntryView& view);
 
 // The seed and any sealed side are left at their defaults. Fails for an entry from a later release.

@@ -62,7 +62,7 @@ void Replica::on_peer_message(PeerId from, PeerMessage message) {
   }
   if (const auto* about = std::get_if<AboutCheckpoint>(std::get_if<HistoryMessage>(&message))) {
     if (follows_blocks_ && state() != nullptr)
-      checkpoint_source_.on_message(from, about->message, state()->chain().last_entry_height);
+      checkpoint_source_.on_message(from, about->message, state()->chain());
     return;
   }
   if (const auto* history = std::get_if<HistoryMessage>(&message)) return archive_.on_message(from, *history);

@@ -8,6 +8,11 @@ constexpr Duration cost_of_a_piece = 5ms;
 constexpr Duration cost_of_other_replies = 500ms;
 constexpr Duration burst = 2s;
 
+Height min_height_with_entries_before(Time time, const Chain& chain) {
+  const bool lacks_one = chain.last_entry_height > chain.last_checkpoint && chain.first_entry_time < time;
+  return lacks_one ? chain.last_entry_height : std::min(chain.last_entry_height, chain.last_checkpoint);
+}
+
 }  // namespace
 
 CheckpointSource::CheckpointSource(const Process& process, PeerLinks& peers, const Checkpoints& checkpoints)
@@ -21,24 +26,22 @@ void CheckpointSource::on_peer_up(PeerId peer, const Lease& lease) {
 }
 
 void CheckpointSource::on_peer_down(PeerId peer) {
-  min_heights_.erase(peer);
   if (vaults_.erase(peer) > 0 && peer == receiver_) release();
 }
 
-void CheckpointSource::on_message(PeerId peer, const CheckpointMessage& message, Height last_entry_height) {
+void CheckpointSource::on_message(PeerId peer, const CheckpointMessage& message, const Chain& chain) {
   const auto vault = vaults_.find(peer);
   if (vault == vaults_.end() || !allowances_[vault->second].allows(process_.now())) return;
   const auto* piece = std::get_if<FetchPiece>(&message);
   allowances_[vault->second].spend(process_.now(),
                                    piece != nullptr ? cost_of_a_piece : cost_of_other_replies);
   const bool is_own = vault->second == process_.identity.seat();
-  if (std::holds_alternative<FetchVouchers>(message))
-    return vouch(peer, is_own ? min_heights_.try_emplace(peer, last_entry_height).first->second : Height{});
+  if (const auto* fetch = std::get_if<FetchVouchers>(&message))
+    return vouch(peer, is_own ? min_height_with_entries_before(fetch->period_start, chain) : Height{});
   if (!is_own) return;
   if (piece != nullptr) return send_piece(peer, *piece);
   const auto* manifest = std::get_if<FetchManifest>(&message);
   if (manifest == nullptr) return;
-  min_heights_.erase(peer);
   release();
   sending_ = checkpoints_.find(manifest->checkpoint);
   receiver_ = peer;

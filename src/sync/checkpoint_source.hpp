@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/allowance.hpp"
+#include "execution/state_machine.hpp"
 #include "protocol/links.hpp"
 #include "storage/checkpoints.hpp"
 
@@ -10,14 +11,14 @@ namespace keelhold {
 // rate gets no answer, and the vault asks again.
 //
 // A store takes one checkpoint in a period. So the seat's own vault is offered only one that has every entry
-// from before it began to ask.
+// from before that period.
 class CheckpointSource {
  public:
   CheckpointSource(const Process& process, PeerLinks& peers, const Checkpoints& checkpoints);
 
   void on_peer_up(PeerId peer, const Lease& lease);
   void on_peer_down(PeerId peer);
-  void on_message(PeerId peer, const CheckpointMessage& message, Height last_entry_height);
+  void on_message(PeerId peer, const CheckpointMessage& message, const Chain& chain);
 
  private:
   void vouch(PeerId peer, Height min_height);
@@ -28,8 +29,7 @@ class CheckpointSource {
   PeerLinks& peers_;
   const Checkpoints& checkpoints_;
   std::map<PeerId, Seat> vaults_;
-  std::map<PeerId, Height> min_heights_;  // for this seat's vaults that are asking
-  std::vector<Allowance> allowances_;     // by seat
+  std::vector<Allowance> allowances_;  // by seat
   // It stays open while it is sent, so neither the file's name nor the log after it need be kept.
   std::shared_ptr<const CheckpointFile> sending_;
   PeerId receiver_{};

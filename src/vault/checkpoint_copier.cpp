@@ -26,7 +26,7 @@ Time CheckpointCopier::poll() {
   offer(IsCheckpointWanted{}, [this](const OfferResult& result) {
     has_checkpoint_ = result.status == Status::stored;
     if (result.status == Status::refused) return give_up(result.cause);
-    result.status == Status::wanted ? collect() : pause(asking_gap);
+    result.status == Status::wanted ? collect(result.wanted_since) : pause(asking_gap);
   });
   return next_step_;
 }
@@ -58,12 +58,12 @@ void CheckpointCopier::offer(CheckpointOffer offer, std::function<void(const Off
       std::move(done));
 }
 
-void CheckpointCopier::collect() {
+void CheckpointCopier::collect(Time period_start) {
   Collecting collecting;
   for (const auto& [peer, neighbour] : neighbours_.all()) {
     if (neighbour.role != Role::replica) continue;
     collecting.asked.insert(peer);
-    peers_.send_to(peer, HistoryMessage{AboutCheckpoint{FetchVouchers{}}});
+    peers_.send_to(peer, HistoryMessage{AboutCheckpoint{FetchVouchers{period_start}}});
   }
   state_ = std::move(collecting);
   next_step_ = runtime_.now() + asking_gap;

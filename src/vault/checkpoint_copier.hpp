@@ -47,7 +47,7 @@ class CheckpointCopier {
   };
 
   void offer(CheckpointOffer offer, std::function<void(const OfferResult&)> done);
-  void collect();
+  void collect(Time period_start);
   void on_vouchers(Collecting& collecting, PeerId peer, const Vouchers& vouchers);
   void request(Copying& copying);
   void on_manifest(Copying copying, const Manifest& manifest);

@@ -13,11 +13,14 @@ namespace keelhold::fakes {
 // What an agent puts around one vault, on a store in memory: the real checker, and a writer.
 class FakeStore final : public Intake {
  public:
+  // The second begins 40 minutes after start_of_time.
+  static constexpr Duration checkpoint_period = 70min;
+
   FakeStore(const Cluster& cluster, Runtime& runtime, Files& files)
       : runtime_(runtime),
         writer_(files, is_full),
         checker_(cluster, writer_, writer_),
-        checkpoints_(cluster, writer_, writer_, default_checkpoint_period) {}
+        checkpoints_(cluster, writer_, writer_, checkpoint_period) {}
 
   StoreReader& reader() { return writer_; }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// A format 2 ledger with its journal and all that it was asked, for tests of the ledger and of its readers.
+// A format 3 ledger with its journal and all that it was asked, for tests of the ledger and of its readers.
 
 #include <map>
 

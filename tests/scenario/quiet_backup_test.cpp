@@ -9,10 +9,10 @@ namespace {
 
 class QuietBackups : public StoreScenario {
  protected:
-  std::optional<u64> entries_in_stored_checkpoint(Seat seat) {
+  std::optional<u64> entries_in_second_checkpoint(Seat seat) {
     FileStore reader(store(seat));
     const std::vector<u64> slots = checkpoint_slots(reader).value();
-    if (slots.empty()) return std::nullopt;
+    if (slots.size() < 2) return std::nullopt;
     const auto begun = checkpoints_of_slot(stage().cluster(), slots.front(), reader).value();
     const auto pages = read_checkpoint(begun.at(0), reader);
     if (!pages) return std::nullopt;
@@ -22,16 +22,13 @@ class QuietBackups : public StoreScenario {
 
 TEST_F(QuietBackups, ACheckpointHasEveryEntryFromBeforeItWasDue) {
   begin(calm_plan({.opening = opening, .checkpoint_blocks = 4096, .checkpoint_operations = 300'000}, 16min));
-  stage().run_for(10s);
+  stage().run_for(39min);
   ASSERT_TRUE(settles());
   stage().run_for(2s);
   const u64 entries = status(1).journal_size;
   ASSERT_GT(entries, 0U);
-  // As at midnight, the store has none of this period.
-  store(1).wipe();
-  vault(1).host->crash(vault(1).bay, "so that its checker forgets the last one");
-  for (int minute = 0; minute < 30 && !entries_in_stored_checkpoint(1); ++minute) stage().run_for(1min);
-  EXPECT_EQ(entries_in_stored_checkpoint(1), entries);
+  for (int minute = 0; minute < 30 && !entries_in_second_checkpoint(1); ++minute) stage().run_for(1min);
+  EXPECT_EQ(entries_in_second_checkpoint(1), entries);
 }
 
 }  // namespace
