@@ -111,6 +111,50 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W420: A row of totals is paid](w420-a-row-of-totals-is-paid.md)
 - [W421: Ids are given out again after every book is lost](w421-ids-are-reused-after-every-book-is-lost.md)
 - [W450: An admission that was signed earlier undoes a stop order](w450-an-earlier-admission-undoes-a-stop.md)
+- [W600: Two layouts were both called format 2](w600-two-layouts-were-both-called-format-2.md)
+- [W601: A cluster of 2f7ca2cf could not be upgraded](w601-the-second-release-could-not-be-upgraded.md)
+- [W602: The tests against an earlier release never ran](w602-the-tests-against-a-release-never-ran.md)
+- [W603: A stale upgrade could serve without the hosts that knew better](w603-a-stale-upgrade-served-without-the-hosts-that-knew.md)
+- [W604: Images of another format were approved](w604-images-of-another-format-were-approved.md)
+- [W605: No machine could join if the old plan used a witness's port](w605-no-machine-could-join-an-old-plan.md)
+- [W606: A late seat called a good upgrade stale](w606-a-late-seat-called-a-good-upgrade-stale.md)
+- [W620: A store that is replaced by the guide stays empty, and is called complete](w620-a-replaced-store-stays-empty.md)
+- [W621: An empty mount point takes the only copies of new segments](w621-a-mount-point-takes-the-only-copies.md)
+- [W625: A warden wipes files in a vault's bay as junk](w625-files-in-a-vaults-bay-are-wiped.md)
+- [W640: `recover` carries volumes off, and the next boot hides the new cluster](w640-recover-carries-volumes-off.md)
+- [W641: `recover` does not hear the witnesses of a seat that has no log](w641-recover-passes-over-lone-witnesses.md)
+- [W642: `recover` rejects what `upgrade` wrote](w642-recover-rejects-an-upgrades-first-disks.md)
+- [W643: `recover` and `provision` take what they cannot see for absent](w643-recover-skips-what-is-behind-a-link.md)
+- [W646: Account numbers and positions that a recovery lost are given out again](w646-lost-account-numbers-are-given-out-again.md)
+- [W647: A second restore gives the first one's ids out again](w647-a-second-restore-repeats-ids.md)
+- [W648: What no disk can tell `recover`](w648-what-no-disk-can-tell-recover.md)
+- [W649: `recover` calls a store damaged when a listing fails](w649-a-failed-listing-is-called-damage.md)
+- [W661: A key that is retried in another form pays again](w661-a-key-in-another-form-pays-again.md)
+- [W662: `transfer` pays twice after a silent release, or pays after a plain disk error](w662-transfer-and-its-outbox.md)
+- [W663: Commands say "nothing moved" of a payment that was made](w663-answers-that-invite-paying-again.md)
+- [W664: A client returns a proxy's page as the outcome](w664-a-client-believes-a-proxy.md)
+- [W666: `pay-file` pays a subtotal, skips rows, or cuts an amount](w666-pay-file-misreads-rows.md)
+- [W667: A stopped key pays under another number, and a second stop is overruled](w667-two-gaps-in-stop-orders.md)
+- [W668: A declined transfer of 0 is looked up as `discarded`](w668-a-transfer-of-zero-is-called-discarded.md)
+- [W669: Times are 27 s off in a zone that counts leap seconds](w669-leap-second-zones-shift-times.md)
+- [W673: After a recovery, a retried key moves another customer's money](w673-a-retry-after-a-recovery-pays-a-stranger.md)
+- [W674: A run whose payment was declined exits with 0](w674-a-declined-payment-exits-with-0.md)
+- [W676: The C++ library pays a key from before the upgrade again](w676-the-library-pays-an-old-key-again.md)
+- [W682: A witness confirms votes that no restart would find](w682-a-witness-confirms-what-no-restart-would-find.md)
+- [W683: A witness takes a rotten last record for a torn write](w683-a-rotten-last-record-passes-for-a-torn-write.md)
+- [W685: Late news from a witness counts a check twice](w685-late-news-counts-a-check-twice.md)
+- [W702: An upgrade passes over homes, and their history is wiped](w702-an-upgrade-passes-over-homes.md)
+- [W703: After an interruption, a machine takes a stale upgrade](w703-a-fence-lets-a-stale-upgrade-in.md)
+- [W704: A name counts as a stored segment](w704-a-name-counts-as-a-stored-segment.md)
+- [W705: On a quiet ledger, each period stores an old checkpoint](w705-stored-checkpoints-are-stale.md)
+- [W706: An audit that fails has moved its state on](w706-a-failed-audit-moves-its-state.md)
+- [W707: An audit that resumes passes a store unread](w707-a-resumed-audit-passes-a-store-unread.md)
+- [W720: Two seats that come back from snapshots lose a confirmed transfer](w720-two-restored-seats-lose-a-transfer.md)
+- [W730: Intact segments are lost with their page](w730-intact-segments-are-lost-with-their-page.md)
+- [W731: A segment whose parts all survive does not heal](w731-a-segment-whose-parts-all-survive-does-not-heal.md)
+- [W732: One lost chunk hides its whole segment](w732-one-lost-chunk-hides-its-segment.md)
+- [W733: A flipped size is copied into an index](w733-a-flipped-size-is-copied-into-an-index.md)
+- [W742: In a quiet cluster, expired holds keep their money](w742-expired-holds-keep-their-money.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
@@ -140,6 +184,11 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [C130: Every local user can read the outbox](c130-other-users-can-read-the-outbox.md)
 - [C131: HTTPS takes ciphers without forward secrecy, whatever the machine's policy](c131-https-without-forward-secrecy.md)
 - [C361: New runs bring no checkpoint once the state has megabytes](c361-runs-bring-no-checkpoint.md)
+- [C622: A store that is mounted while its vault runs is writable in the sandbox](c622-a-late-mount-makes-a-store-writable.md)
+- [C681: A pause makes the network guard repeat a call, and the process halts](c681-a-paused-bind-is-made-twice.md)
+- [C737: Once the stores are full, a hostile door fills honest disks](c737-a-hostile-door-fills-honest-disks.md)
+- [C745: A watcher's key shuts the office out of a warden](c745-a-watchers-key-shuts-the-office-out.md)
+- [C746: Under a high threshold, no warden can be replaced](c746-no-warden-can-be-replaced-under-many-operators.md)
 
 ## Stalls by hostile seats
 - [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
@@ -242,6 +291,24 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R360: A large first disk is never screened](r360-a-large-first-disk-is-never-screened.md)
 - [R413: An idle cluster on the shorter side of a fork is not rebuilt](r413-an-idle-fork-stops-rebuilds.md)
 - [R441: A checker is limited before it runs](r441-a-checker-is-limited-before-it-runs.md)
+- [R623: A file that vanishes under a running vault is not missed](r623-files-vanish-under-a-running-vault.md)
+- [R624: Vaults leave their full stores for good](r624-vaults-never-return-to-their-full-stores.md)
+- [R626: A restart ends `history_lost` with nothing repaired](r626-a-restart-ends-history-lost.md)
+- [R627: A vault that is cut off stores nothing, and raises no alarm](r627-a-cut-off-vault-raises-no-alarm.md)
+- [R628: A hung checker or store stops a seat's history, and nothing names it](r628-a-hung-checker-or-store-is-not-noticed.md)
+- [R629: A vault without a checker replaces a sound one, and the next stays on the old host](r629-a-vault-without-a-checker-replaces-a-sound-one.md)
+- [R644: `recover` charges a seat with the disk that it was wiping](r644-a-half-wiped-disk-is-called-damage.md)
+- [R645: Stores that a recovery kept cannot be restored again](r645-kept-stores-cannot-be-restored-again.md)
+- [R684: A warden's pause revives dead hosts](r684-a-wardens-pause-revives-dead-hosts.md)
+- [R687: Each rebuild chooses the same unreachable witnesses](r687-rebuilds-choose-the-same-unreachable-witnesses.md)
+- [R688: A witness keeps a wrong time after its clock is mended](r688-a-witness-keeps-a-wrong-time.md)
+- [R689: Any dead host ends the alarm for unreached witnesses](r689-any-dead-host-hides-unreached-witnesses.md)
+- [R721: One true disk is not enough if the others are far behind](r721-one-true-disk-far-ahead.md)
+- [R734: A scrub that lags skips segments in silence](r734-a-lagging-scrub-skips-segments.md)
+- [R736: A bay that is a file system of its own is never used, or never wiped](r736-lost-found-in-a-bay.md)
+- [R739: Slow disks raise `batches_lost`](r739-slow-disks-raise-batches-lost.md)
+- [R740: A clock that stops rebuilds is not named](r740-a-clock-that-stops-rebuilds-is-not-named.md)
+- [R741: After a restart, honest gateways are called a flood](r741-honest-gateways-are-called-a-flood.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
@@ -278,9 +345,22 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G131: A certificate lapses in silence, and its successor is never read](g131-a-certificate-lapses-in-silence.md)
 - [G132: Files that were saved on Windows, or mailed, are refused with misleading words](g132-saved-and-mailed-files-are-refused.md)
 - [G440: A replica hangs up on slow witnesses, and cannot dial them again](g440-a-replica-hangs-up-on-slow-witnesses.md)
+- [G665: Payments wait for old history, and health does not say so](g665-payments-wait-for-old-history.md)
+- [G670: For an account that was opened later, commands act as another member](g670-a-later-account-gets-another-members-gateway.md)
+- [G671: In a stall, callers that have hung up keep every place](g671-callers-that-hung-up-keep-every-place.md)
+- [G672: A renewed certificate that was unreadable for a moment is never loaded](g672-a-certificate-is-never-loaded.md)
+- [G675: `events --follow` runs on after its gateway is revoked](g675-a-revoked-follower-never-ends.md)
+- [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
+- [G686: Replacing witnesses' dead hosts does not end the stall](g686-replacing-dead-witnesses-does-not-end-the-stall.md)
+- [G735: A statement chokes a slow link](g735-a-statement-chokes-a-slow-link.md)
+- [G744: One hashed key in 64 never gets a verdict](g744-a-hashed-key-never-gets-a-verdict.md)
 
 ## Faults in tests and guides
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)
 - [T4: A unit cannot read a key that root makes after its first run](t4-a-unit-cannot-read-roots-key.md)
 - [T442: Three tests depend on a race](t442-three-tests-depend-on-a-race.md)
+- [T660: An operator is told to save a key as UTF-8](t660-a-key-with-a-zero-byte.md)
+- [T700: A test starts a warden while the killed one still holds its lock](t700-a-killed-warden-still-holds-its-lock.md)
+- [T701: The two-faced attack never begins after a change of leader](t701-the-two-faced-attack-never-begins.md)
+- [T747: `provision` fails on a host that has the documented files](t747-provision-fails-with-the-documented-files.md)
