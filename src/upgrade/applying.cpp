@@ -309,6 +309,7 @@ class Applier {
       if (home.line.stage == UpgradeStage::fenced && fs::exists(directory_.applied_upgrade())) return {};
       return failure("{} is in the way: move it elsewhere", aside.lexically_relative(home.path).string());
     }
+    KEELHOLD_TRY(check_no_volume_is_away(home));
     // It joined after the upgrade, so it has no mark. To convert it would forget votes.
     const auto copies = folders_.open(witness_directory(home.path)).and_then([](Files* folder) {
       return CopyFiles::slots(*folder);

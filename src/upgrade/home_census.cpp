@@ -3,6 +3,7 @@
 #include "base/mirrored_file.hpp"
 #include "cluster/plan.hpp"
 #include "os/disk_files.hpp"
+#include "witness/shell/run.hpp"
 
 namespace keelhold {
 namespace {
@@ -43,6 +44,17 @@ bool needs_converting(const Home& home, const ClusterDirectory& directory, const
   if (home.line.stage != UpgradeStage::current || !fs::exists(directory.applied_upgrade())) return true;
   const std::optional<u64> version = approved_version(home);
   return version && *version < upgrade.approval().list.version;
+}
+
+Expected<> check_no_volume_is_away(const Home& home) {
+  for (const fs::path& folder : {home.path / "disks", witness_directory(home.path)}) {
+    if (!fs::is_directory(folder) || !contents_of(folder).empty()) continue;
+    return failure(
+        "{} is empty, as a mount point is: put a plain copy of its volume there, or remove it. Mount nothing "
+        "there at later boots",
+        folder.string());
+  }
+  return {};
 }
 
 Expected<> check_no_home_is_missing(const Cluster& cluster, const ClusterDirectory& directory,

@@ -21,6 +21,10 @@ std::optional<u64> approved_version(const Home& home);
 // For an upgrade to this release's format.
 bool needs_converting(const Home& home, const ClusterDirectory& directory, const Motion& upgrade);
 
+// No release leaves `disks` or `witness` empty, so one that is may be a mount point. The next boot would
+// mount the old files over the new.
+Expected<> check_no_volume_is_away(const Home& home);
+
 // Fails, and names the folder, if one among the homes has no configuration, as an empty mount point has not.
 // A cluster on one machine must also have a home for each warden, and for each host that a warden names.
 Expected<> check_no_home_is_missing(const Cluster& cluster, const ClusterDirectory& directory,

@@ -164,6 +164,17 @@ def test_a_store_that_is_not_mounted_is_refused(network, old_cluster, images):
     assert objects_in(store) == objects_in(old.dir / "stores/seat0")
 
 
+@pytest.mark.parametrize("name", ["seat0-replica0/disks", "seat0-vault0/witness"])
+def test_an_empty_mount_point_in_a_home_is_refused(network, old_cluster, images, name):
+    old = old_cluster("2-stopped")
+    point = old.dir / "hosts" / name
+    shutil.rmtree(point)
+    point.mkdir()
+    assert f"{point} is empty" in refused(old, "upgrade", "--dir", old.dir, *images)
+    point.rmdir()
+    old.upgrade(*images)
+
+
 def test_the_first_upgrade_does_not_pass_for_the_second(network, old_cluster, images):
     old = old_cluster("2-upgraded-many-machines")
     first, machine = old.home / "first-handout", old.home / "machines/seat1-replica0"
