@@ -3,7 +3,7 @@
 **How it showed.** Each store had a file system of its own. `recover` in place said nothing of that, and the new cluster served. After a reboot every segment that it had sealed was hidden under the old volumes, and `audit` failed. With homes on volumes nothing was answered.
 If `D/stores` itself was a mount point, `recover` stopped halfway, in every run.
 
-**Found by** a model testing the product's surroundings. The last four rows below were found by the developer, who looked for the same mistake.
+**Found by** a model testing the product's surroundings. Four more cases were found by the developer, who looked for the same mistake.
 
 **Cause.** A rename takes the mounts below it along. More generally, the moves came after the mark from which there is no way back, and nothing checked that they could be made, or that they still should.
 
@@ -13,6 +13,7 @@ If `D/stores` itself was a mount point, `recover` stopped halfway, in every run.
 |---|---|---|
 | A mount or link in any part | Carried off | Refused by name |
 | An empty home or `disks` | Replaced, and mounted over later | Refused by name |
+| An empty store, `stores`, `hosts` or `wardens` | The same. The first fix missed these, as a model testing it found | Refused by name |
 | An operator's own `D/recovering`, perhaps with rescued disks | **Wiped** | Refused. Only a folder with the recovery's mark, and nothing but a cluster's parts, is emptied |
 | `--into` is cut short, and the old cluster serves again | The stale cluster was finished, and could be started, before the refusal | Compared first |
 | The same in place, by units that start at boot | Finished, without the later transfers | The wardens move first. Until they have, another run starts over |
@@ -21,4 +22,4 @@ To move the contents of each volume, and leave the mounts, was rejected. It cann
 
 **Tests.** The first four of `test_recover_accounts_for_everything.py`.
 
-**Cost.** One more walk over the directory, and one more check that the old cluster is silent. Operators with volumes or links take four steps in place of one. A home that was emptied on purpose must be removed.
+**Cost.** One more walk over the directory, and one more check that the old cluster is silent. Operators with volumes or links take four steps in place of one. A home or a store that was emptied on purpose must be removed.

@@ -69,20 +69,22 @@ Expected<> check_can_rename(const fs::path& part) {
   return system_failure("cannot move", part.native());
 }
 
-// No program leaves a home or its `disks` empty. The next boot would mount the old files over the new.
-Expected<> check_no_volume_is_away(const ClusterDirectory& directory) {
-  for (const fs::path& folder : {directory.wardens(), directory.hosts()}) {
-    const auto homes = entries_of(folder);
-    KEELHOLD_TRY(homes);
-    for (const fs::path& home : *homes) {
-      for (const fs::path& place : {home, home / "disks"}) {
-        if (!fs::is_directory(place) || !fs::is_empty(place)) continue;
-        return failure(
-            "{} is empty, as if its volume were not mounted: mount that and use --into, or remove the folder "
-            "if what it held is gone for good",
-            place.string());
-      }
-    }
+// Any of these may have a volume of its own. The next boot would mount the old files over the new.
+Expected<> check_no_volume_is_away(const ClusterDirectory& directory, const Changeover& changeover) {
+  std::vector<fs::path> places;
+  for (const fs::path& folder : {directory.wardens(), directory.hosts(), directory.stores()}) {
+    if (folder == directory.stores() && (changeover.keeps_stores || changeover.kept.empty())) continue;
+    const auto entries = entries_of(folder);
+    KEELHOLD_TRY(entries);
+    places.push_back(folder);
+    for (const fs::path& entry : *entries) places.insert(places.end(), {entry, entry / "disks"});
+  }
+  for (const fs::path& place : places) {
+    if (!fs::is_directory(place) || !fs::is_empty(place)) continue;
+    return failure(
+        "{} is empty, as if its volume were not mounted: mount that and use --into, or remove the folder "
+        "if what it held is gone for good",
+        place.string());
   }
   return {};
 }
@@ -128,7 +130,7 @@ Expected<> begin_changeover(const ClusterDirectory& directory, const Changeover&
     return failure("{} is in the way, from an earlier recovery of this cluster: move it elsewhere",
                    kept.string());
   KEELHOLD_TRY(check_moves(directory, changeover));
-  KEELHOLD_TRY(check_no_volume_is_away(directory));
+  KEELHOLD_TRY(check_no_volume_is_away(directory, changeover));
   KEELHOLD_TRY(discard_next_cluster(directory));
   return store_file(directory.next_cluster() / begun_mark, {}, Readers::everyone);
 }

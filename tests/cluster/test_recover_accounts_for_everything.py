@@ -62,8 +62,9 @@ def test_no_mount_or_link_is_carried_off(mounts, stopped, request):
     assert new.transfer(2, 3, 1)["position"] == 1
     new.down()
 
-    empty(away := stopped.dir / "hosts/seat3-replica0")
-    expect_refusal(stopped, f"{away} is empty")
+    for name in "stores/seat1", "stores", "hosts/seat3-replica0", "wardens":
+        empty(away := stopped.dir / name)
+        expect_refusal(stopped, f"{away} is empty")
 
 
 def test_a_mount_is_refused_after_an_interruption_too(mounts, stopped):
