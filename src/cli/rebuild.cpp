@@ -11,7 +11,9 @@ Action rebuild_command(CLI::App& command) {
   return [directory, seat](Output& output) -> Expected<> {
     const auto surveyor = Surveyor::open(ClusterDirectory(*directory));
     KEELHOLD_TRY(surveyor);
-    const auto status = surveyor->ask_rebuild(*seat, 5s);
+    // The warden answers once it and most of its hosts have synced the request, and a disk may take 10 s for
+    // each write before it counts as hung.
+    const auto status = surveyor->ask_rebuild(*seat, 30s);
     KEELHOLD_TRY(status);
     output.json = {{"seat", *seat}, {"replaces", status->incumbent.incarnation.value}};
     output.say("Incarnation {} of seat {} is being replaced. `keelhold status` shows how far that is.",

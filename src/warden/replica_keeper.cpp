@@ -9,6 +9,8 @@ constexpr Duration test_read_patience = 2s;
 constexpr Duration handover_patience = 2s;
 // After a restart of the whole cluster every seat wants a rebuild. They go this far apart.
 constexpr Duration restart_stagger = 2s;
+// For the agent of a seat's first replica, which may be started a little after the warden.
+constexpr Duration first_host_patience = 15s;
 constexpr Duration least_ready_limit = 15s;
 // For a successor to find its predecessor's segments elsewhere.
 constexpr Duration segments_patience = 5s;
@@ -144,6 +146,9 @@ void ReplicaKeeper::follow_roster() {
 void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
   const Time now = runtime_.now();
   if (incumbent.order.serial == 0 && pool_.restart(incumbent)) return;
+  const bool awaits_first_host = incumbent.order.serial == 0 && !incumbent.leased &&
+                                 pool_.condition(incumbent) == Condition::unreachable;
+  if (awaits_first_host && now < opened_ + first_host_patience) return;
   watch_progress(incumbent);
   if (auto fault = fault_of(incumbent)) begin_rebuild(std::move(*fault));
   if (incumbent.order.serial != 0 && now >= next_turn(incumbent)) begin_rebuild("its turn has come");
