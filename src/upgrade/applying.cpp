@@ -291,7 +291,13 @@ class Applier {
   Expected<> check_home(const Home& home, bool is_ignored) {
     if (!is_due(home)) return {};
     if (const auto* host = std::get_if<AgentConfig>(&home.config)) {
-      KEELHOLD_TRY(number_of(*host));
+      const auto number = number_of(*host);
+      KEELHOLD_TRY(number);
+      // Only its number tells whether it has the seat's store.
+      if (!*number && host->role == Role::vault) {
+        return failure("{} does not name this host: copy the warden's own here",
+                       directory_.warden_config(home.seat).string());
+      }
       if (host->images != directory_.images())
         return failure("its images must be in {}: change its agent.toml", directory_.images().string());
     } else if (!fs::exists(home.path / "key") && !fs::exists(home.path / unused_key_name)) {

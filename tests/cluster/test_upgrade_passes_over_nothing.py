@@ -129,3 +129,15 @@ def test_no_motion_is_proposed_while_a_segment_is_intact_nowhere(unpack):
     vaults = [word for disks in old.home.glob("machines/*-vault*/hosts/*/disks") for word in ("--vault", disks)]
     said = refused(old, "upgrade", "--dir", old.dir, *old.survivors(), *vaults, *old.images, "--into", old.home / "u")
     assert "intact" in said
+
+
+def test_a_vault_host_that_its_copy_of_the_wardens_file_does_not_name_is_refused(unpack):
+    """As a host that was added after the founding, which may have the seat's store."""
+    old = unpack("2-many-machines")
+    handout, machine = old.propose(*old.images), old.home / "machines/seat0-vault0"
+    file = machine / "wardens/seat0/warden.toml"
+    wardens_own = file.read_text()
+    file.write_text(wardens_own.replace("seat0-vault0", "seat0-vault9"))
+    assert f"{file} does not name this host" in refused(old, "upgrade", "--dir", machine, "--from", handout)
+    file.write_text(wardens_own)
+    old.apply(machine, handout)
