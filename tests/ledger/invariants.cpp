@@ -1,6 +1,7 @@
 #include "ledger/invariants.hpp"
 
 #include "ledger/ledger_replay.hpp"
+#include "protocol/key_forms.hpp"
 
 #define REQUIRE(condition) \
   if (!(condition)) return failure("line {}: {}", __LINE__, #condition)
@@ -225,9 +226,10 @@ Expected<> check_call(const TestLedger& test, const Call& call, const CallResult
   for (u16 index = 0; index < result.count; ++index) {
     const Entry entry = test.entry(result.position + index);
     const FirstSide& side = entry.first;
-    REQUIRE(side.book == call.book && side.key == call.key && side.id == result.id + index);
+    REQUIRE(side.book == call.book && stem_of(side.key) == stem_of(call.key) && side.id == result.id + index);
     REQUIRE(side.index == index && side.count == result.count);
     if (result.disposition == Disposition::known) continue;
+    REQUIRE(side.key == call.key);
     REQUIRE(result.count == call.operations.size() && operation_of(entry) == call.operations[index]);
     REQUIRE(entry.verdict == result.verdict_of(index) && entry.time == result.time);
     REQUIRE(side.atomic == call.atomic);

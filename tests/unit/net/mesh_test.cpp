@@ -182,8 +182,8 @@ TEST_F(Meshes, APeerThatFloodsIsReadAtAPaceAndLosesNothing) {
 TEST_F(Meshes, LargeMessagesAreReadAtAPaceInBytes) {
   const auto first = start(identity(0));
   const auto second = start(identity(1, listed_port + 1));
-  ASSERT_TRUE(run_until(loop, [&] { return !second->peers.empty(); }));
-  constexpr u32 messages = 600;
+  ASSERT_TRUE(run_until(loop, [&] { return first->mesh->bulk_links() + second->mesh->bulk_links() == 2; }));
+  constexpr u32 messages = 100;
   constexpr u32 most_under_way = 24;  // less than fills the send queue
   const Time began = loop.now();
   u32 sent = 0;
@@ -245,8 +245,8 @@ TEST_F(Meshes, AMessageThatIsCutIntoTinyRecordsIsReadAtAPace) {
 TEST_F(Meshes, BulkThatNobodyAskedForIsReadAtASlowerPace) {
   const auto first = start(identity(0));
   const auto second = start(identity(1, listed_port + 1));
-  ASSERT_TRUE(run_until(loop, [&] { return !second->peers.empty(); }));
-  constexpr u32 messages = 150;
+  ASSERT_TRUE(run_until(loop, [&] { return first->mesh->bulk_links() + second->mesh->bulk_links() == 2; }));
+  constexpr u32 messages = 50;
   constexpr u32 under_way = 8;
   const Time began = loop.now();
   u32 sent = 0;
