@@ -5,14 +5,40 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 <!-- scripts/index-journal writes all that follows. -->
 
 ## Open
+- [C737: Once the stores are full, a hostile door fills honest disks](c737-a-hostile-door-fills-honest-disks.md)
+- [C750: Long texts take a replica past its bound on memory](c750-long-texts-pass-a-replicas-memory-bound.md)
+- [C751: The drills' images are approved without a word](c751-drill-images-are-approved-without-a-word.md)
+- [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
+- [G686: Replacing witnesses' dead hosts does not end the stall](g686-replacing-dead-witnesses-does-not-end-the-stall.md)
+- [G735: A statement chokes a slow link](g735-a-statement-chokes-a-slow-link.md)
+- [G744: One hashed key in 64 never gets a verdict](g744-a-hashed-key-never-gets-a-verdict.md)
+- [G749: In a busy book, a repeated `transfer` never gets its verdict](g749-a-repeat-in-a-busy-book-never-gets-its-verdict.md)
 - [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
 - [R490: In some seeds the cluster stays stopped](r490-seeds-in-which-the-cluster-stays-stopped.md)
+- [R721: One true disk is not enough if the others are far behind](r721-one-true-disk-far-ahead.md)
+- [R734: A scrub that lags skips segments in silence](r734-a-lagging-scrub-skips-segments.md)
+- [R736: A bay that is a file system of its own is never used, or never wiped](r736-lost-found-in-a-bay.md)
+- [R738: `KeelholdDiskFilling` does not see a store's disk](r738-no-alert-sees-a-stores-disk.md)
+- [R739: Slow disks raise `batches_lost`](r739-slow-disks-raise-batches-lost.md)
+- [R740: A clock that stops rebuilds is not named](r740-a-clock-that-stops-rebuilds-is-not-named.md)
+- [R741: After a restart, honest gateways are called a flood](r741-honest-gateways-are-called-a-flood.md)
+- [R743: A flood of a witness raises no alarm](r743-a-flooded-witness-raises-no-alarm.md)
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
 - [S431: After a surge on a starved machine, leases end](s431-a-surge-on-a-starved-machine-ends-leases.md)
 - [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
 - [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
+- [W621: An empty mount point takes the only copies of new segments](w621-a-mount-point-takes-the-only-copies.md)
+- [W646: Account numbers and positions that a recovery lost are given out again](w646-lost-account-numbers-are-given-out-again.md)
+- [W647: A second restore gives the first one's ids out again](w647-a-second-restore-repeats-ids.md)
+- [W667: A stopped key pays under another number, and a second stop is overruled](w667-two-gaps-in-stop-orders.md)
+- [W720: Two seats that come back from snapshots lose a confirmed transfer](w720-two-restored-seats-lose-a-transfer.md)
+- [W730: Intact segments are lost with their page](w730-intact-segments-are-lost-with-their-page.md)
+- [W731: A segment whose parts all survive does not heal](w731-a-segment-whose-parts-all-survive-does-not-heal.md)
+- [W732: One lost chunk hides its whole segment](w732-one-lost-chunk-hides-its-segment.md)
+- [W733: A flipped size is copied into an index](w733-a-flipped-size-is-copied-into-an-index.md)
+- [W742: In a quiet cluster, expired holds keep their money](w742-expired-holds-keep-their-money.md)
 
 ## Wrong answers and lost data
 - [W1: A key pays again after `outbox resume`](w1-a-key-pays-again-after-resume.md)
@@ -118,15 +144,13 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W604: Images of another format were approved](w604-images-of-another-format-were-approved.md)
 - [W605: No machine could join if the old plan used a witness's port](w605-no-machine-could-join-an-old-plan.md)
 - [W606: A late seat called a good upgrade stale](w606-a-late-seat-called-a-good-upgrade-stale.md)
+- [W607: An upgrade wrote into an empty mount point](w607-an-upgrade-wrote-into-an-empty-mount-point.md)
 - [W620: A store that is replaced by the guide stays empty, and is called complete](w620-a-replaced-store-stays-empty.md)
-- [W621: An empty mount point takes the only copies of new segments](w621-a-mount-point-takes-the-only-copies.md)
 - [W625: A warden wipes files in a vault's bay as junk](w625-files-in-a-vaults-bay-are-wiped.md)
 - [W640: `recover` carries volumes off, and the next boot hides the new cluster](w640-recover-carries-volumes-off.md)
 - [W641: `recover` does not hear the witnesses of a seat that has no log](w641-recover-passes-over-lone-witnesses.md)
 - [W642: `recover` rejects what `upgrade` wrote](w642-recover-rejects-an-upgrades-first-disks.md)
 - [W643: `recover` and `provision` take what they cannot see for absent](w643-recover-skips-what-is-behind-a-link.md)
-- [W646: Account numbers and positions that a recovery lost are given out again](w646-lost-account-numbers-are-given-out-again.md)
-- [W647: A second restore gives the first one's ids out again](w647-a-second-restore-repeats-ids.md)
 - [W648: What no disk can tell `recover`](w648-what-no-disk-can-tell-recover.md)
 - [W649: `recover` calls a store damaged when a listing fails](w649-a-failed-listing-is-called-damage.md)
 - [W661: A key that is retried in another form pays again](w661-a-key-in-another-form-pays-again.md)
@@ -134,7 +158,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W663: Commands say "nothing moved" of a payment that was made](w663-answers-that-invite-paying-again.md)
 - [W664: A client returns a proxy's page as the outcome](w664-a-client-believes-a-proxy.md)
 - [W666: `pay-file` pays a subtotal, skips rows, or cuts an amount](w666-pay-file-misreads-rows.md)
-- [W667: A stopped key pays under another number, and a second stop is overruled](w667-two-gaps-in-stop-orders.md)
 - [W668: A declined transfer of 0 is looked up as `discarded`](w668-a-transfer-of-zero-is-called-discarded.md)
 - [W669: Times are 27 s off in a zone that counts leap seconds](w669-leap-second-zones-shift-times.md)
 - [W673: After a recovery, a retried key moves another customer's money](w673-a-retry-after-a-recovery-pays-a-stranger.md)
@@ -149,12 +172,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W705: On a quiet ledger, each period stores an old checkpoint](w705-stored-checkpoints-are-stale.md)
 - [W706: An audit that fails has moved its state on](w706-a-failed-audit-moves-its-state.md)
 - [W707: An audit that resumes passes a store unread](w707-a-resumed-audit-passes-a-store-unread.md)
-- [W720: Two seats that come back from snapshots lose a confirmed transfer](w720-two-restored-seats-lose-a-transfer.md)
-- [W730: Intact segments are lost with their page](w730-intact-segments-are-lost-with-their-page.md)
-- [W731: A segment whose parts all survive does not heal](w731-a-segment-whose-parts-all-survive-does-not-heal.md)
-- [W732: One lost chunk hides its whole segment](w732-one-lost-chunk-hides-its-segment.md)
-- [W733: A flipped size is copied into an index](w733-a-flipped-size-is-copied-into-an-index.md)
-- [W742: In a quiet cluster, expired holds keep their money](w742-expired-holds-keep-their-money.md)
+- [W708: An upgrade fills no store on a vault host that was added](w708-an-added-vault-hosts-store-is-not-filled.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
@@ -186,7 +204,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [C361: New runs bring no checkpoint once the state has megabytes](c361-runs-bring-no-checkpoint.md)
 - [C622: A store that is mounted while its vault runs is writable in the sandbox](c622-a-late-mount-makes-a-store-writable.md)
 - [C681: A pause makes the network guard repeat a call, and the process halts](c681-a-paused-bind-is-made-twice.md)
-- [C737: Once the stores are full, a hostile door fills honest disks](c737-a-hostile-door-fills-honest-disks.md)
 - [C745: A watcher's key shuts the office out of a warden](c745-a-watchers-key-shuts-the-office-out.md)
 - [C746: Under a high threshold, no warden can be replaced](c746-no-warden-can-be-replaced-under-many-operators.md)
 
@@ -303,12 +320,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R687: Each rebuild chooses the same unreachable witnesses](r687-rebuilds-choose-the-same-unreachable-witnesses.md)
 - [R688: A witness keeps a wrong time after its clock is mended](r688-a-witness-keeps-a-wrong-time.md)
 - [R689: Any dead host ends the alarm for unreached witnesses](r689-any-dead-host-hides-unreached-witnesses.md)
-- [R721: One true disk is not enough if the others are far behind](r721-one-true-disk-far-ahead.md)
-- [R734: A scrub that lags skips segments in silence](r734-a-lagging-scrub-skips-segments.md)
-- [R736: A bay that is a file system of its own is never used, or never wiped](r736-lost-found-in-a-bay.md)
-- [R739: Slow disks raise `batches_lost`](r739-slow-disks-raise-batches-lost.md)
-- [R740: A clock that stops rebuilds is not named](r740-a-clock-that-stops-rebuilds-is-not-named.md)
-- [R741: After a restart, honest gateways are called a flood](r741-honest-gateways-are-called-a-flood.md)
+- [R690: A disk that stalls for seconds causes a rebuild, or fails `keelhold rebuild`](r690-a-slow-disk-at-the-start-or-at-a-rebuild.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
@@ -350,10 +362,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G671: In a stall, callers that have hung up keep every place](g671-callers-that-hung-up-keep-every-place.md)
 - [G672: A renewed certificate that was unreadable for a moment is never loaded](g672-a-certificate-is-never-loaded.md)
 - [G675: `events --follow` runs on after its gateway is revoked](g675-a-revoked-follower-never-ends.md)
-- [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
-- [G686: Replacing witnesses' dead hosts does not end the stall](g686-replacing-dead-witnesses-does-not-end-the-stall.md)
-- [G735: A statement chokes a slow link](g735-a-statement-chokes-a-slow-link.md)
-- [G744: One hashed key in 64 never gets a verdict](g744-a-hashed-key-never-gets-a-verdict.md)
 
 ## Faults in tests and guides
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
@@ -363,4 +371,5 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T660: An operator is told to save a key as UTF-8](t660-a-key-with-a-zero-byte.md)
 - [T700: A test starts a warden while the killed one still holds its lock](t700-a-killed-warden-still-holds-its-lock.md)
 - [T701: The two-faced attack never begins after a change of leader](t701-the-two-faced-attack-never-begins.md)
+- [T709: A test of the pace and a fuzzer fail by chance](t709-two-tests-fail-by-chance.md)
 - [T747: `provision` fails on a host that has the documented files](t747-provision-fails-with-the-documented-files.md)
