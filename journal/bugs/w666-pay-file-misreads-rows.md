@@ -13,6 +13,9 @@ A cell with a line end and a row's worth of separators is bad. So is an amount t
 
 **Cost.** Honest files with such a row need `--expect-count` or `--expect-total`. Most long files of round amounts have one, as did two of our own tests.
 
-**What remains.** A subtotal that is stale, or sorted away from its group, and has a name and an account, is no different from a payment. Only a control total catches it.
+**A second attempt.** A model testing this fix still got 4.00 paid for 4,250.75, because a cut is just what makes a short row full. It also hid a short row between ditto marks.
+Both are now refused (`TypedRows.NorIfTheCutsFillEveryRow`, `TypedRows.DittoMarksSwallowNoShortRow`).
+
+**What remains.** An amount without decimals that is cut so that its row is full looks like any other row. A subtotal that is stale, or sorted away from its group, and has a name and an account, is no different from a payment. Only a control total catches it.
 
 **Tests.** `SumRows.ALoneRoundSubtotalNeedsNoSecondSign`, `TypedRows.*`, `test_pay_file.py`. `SumRows.OtherFilesHaveNone` had demanded that 100, 200, 300, 400 be paid.

@@ -109,11 +109,7 @@ Expected<> StoreIdentity::update_record(const std::optional<Record>& known) cons
 Expected<> StoreIdentity::check_present(const std::optional<Record>& known) const {
   if (is_bucket_file(store_)) return {};
   if (!known || known->store != resolved(store_)) return prepare_store(store_);
-  if (!known->volume.empty() && mount_point_of(known->volume).value_or(known->volume) != known->volume) {
-    return failure(
-        "nothing is mounted at {}, where the store was: mount it. If it is gone for good, delete {}",
-        known->volume.string(), record_file().string());
-  }
+  if (!known->volume.empty()) KEELHOLD_TRY(check_still_mounted(known->volume, record_file()));
   if (const auto found = storage_at(store_); found || is_unreadable(found)) return {};
   return failure("{} is missing: bring it back. If it is lost, put an empty directory in its place",
                  store_.string());

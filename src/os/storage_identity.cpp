@@ -50,4 +50,11 @@ Expected<fs::path> mount_point_of(const fs::path& path) {
   return point;
 }
 
+Expected<> check_still_mounted(const fs::path& volume, const fs::path& record) {
+  const auto found = storage_at(volume);
+  if ((found || is_unreadable(found)) && mount_point_of(volume).value_or(volume) == volume) return {};
+  return failure("nothing is mounted at {}, where a volume was: mount it. If it is gone for good, delete {}",
+                 volume.string(), record.string());
+}
+
 }  // namespace keelhold

@@ -27,5 +27,7 @@ Expected<> check_leads_to(const std::filesystem::path& path, const StorageId& st
 
 // Where the file system that holds `path` is mounted. An empty mount point has another than its volume had.
 Expected<std::filesystem::path> mount_point_of(const std::filesystem::path& path);
+// `record` is the file that remembers this mount point.
+Expected<> check_still_mounted(const std::filesystem::path& volume, const std::filesystem::path& record);
 
 }  // namespace keelhold

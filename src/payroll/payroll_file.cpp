@@ -111,7 +111,10 @@ class RowReader {
     if (row_.cells.size() < width && !row_.has_line_end)
       return failure("the file ends within it, and may have been cut short");
     for (const std::size_t column : row_.of_several_lines) {
-      if (std::cmp_less(std::ranges::count(row_.cells[column], header_.separator) + 1, row_.cells.size()))
+      const std::string& text = row_.cells[column];
+      // A ditto mark has a cell to itself, so a separator comes just before the one that closes.
+      if (!text.ends_with(header_.separator) &&
+          std::cmp_less(std::ranges::count(text, header_.separator) + 1, row_.cells.size()))
         continue;
       return failure(
           "{} may be further rows, between two stray quotation marks or ditto marks: remove those, or the "
@@ -248,12 +251,15 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
   KEELHOLD_TRY(read_csv(text, header->separator, add));
   for (const std::size_t column : unheaded)
     file.ignored_columns.push_back(fmt::format("column {}", column + 1));
-  if (!has_spare_cell) return file;
   for (const auto& [number, joined] : split_amounts) {
+    // The cuts themselves may have filled every short row. Then only the next cell's decimals give one away.
+    if (!has_spare_cell && joined.find('.') == std::string::npos) continue;
     file.bad_rows.push_back(
-        {number, fmt::format("{} may be one amount: put it in quotation marks, or give every row a cell for "
-                             "each heading, and every column a heading",
-                             in_quotes(joined))});
+        {number,
+         fmt::format(
+             "{} may be one amount: put it in quotation marks, or else write the amount "
+             "with its decimals, and give every row a cell for each heading, and every column a heading",
+             in_quotes(joined))});
   }
   return file;
 }

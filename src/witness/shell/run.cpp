@@ -85,6 +85,20 @@ class ReplicaConnections final : public WitnessCallers {
   CallerId last_caller_ = 0;
 };
 
+// Votes that were confirmed into a mount point would be hidden by the next mount, behind older copies.
+Expected<> pin_volume(const std::filesystem::path& home) {
+  const std::filesystem::path record = home / "witness-volume";
+  const auto known = load_file(record, 16 * kib);
+  if (is_unreadable(known)) return tl::unexpected(known.error());
+  const std::string last = known ? std::string(known->begin(), known->end()) : "";
+  if (known) KEELHOLD_TRY(check_still_mounted(last, record));
+  if (!exists(witness_directory(home))) return {};
+  const auto volume = mount_point_of(witness_directory(home));
+  KEELHOLD_TRY(volume);
+  if (*volume == last || volume == mount_point_of(home).value_or(home)) return {};
+  return store_file(record, bytes_of(volume->native()), Readers::everyone);
+}
+
 }  // namespace
 
 Expected<> run_witness(const WitnessConfig& config) {
@@ -97,11 +111,14 @@ Expected<> run_witness(const WitnessConfig& config) {
   KEELHOLD_TRY(cluster);
   const auto key = load_key(config.home / "key");
   KEELHOLD_TRY(key);
+  KEELHOLD_TRY(pin_volume(config.home));
   const std::filesystem::path directory = witness_directory(config.home);
   const auto files = open_disk_files(directory);
   KEELHOLD_TRY(files);
   const auto storage = storage_at(directory);
   KEELHOLD_TRY(storage);
+  // The volume may have come or gone in between.
+  KEELHOLD_TRY(pin_volume(config.home));
   const auto lock = take_process_lock(directory / "lock");
   KEELHOLD_TRY(lock);
 

@@ -23,6 +23,15 @@ TEST(TypedRows, AnAmountIsNotCutAtItsComma) {
   EXPECT_TRUE(typed("name,credit,amount,branch\nA,1,900,100\nB,3,4,250\n").bad_rows.empty());
 }
 
+TEST(TypedRows, NorIfTheCutsFillEveryRow) {
+  EXPECT_EQ(typed("name,credit,amount,note\nA,1,4,250.75\nB,2,3,100.00\n").bad_rows.size(), 2U);
+  EXPECT_TRUE(typed("name,credit,amount,tax\nA,1,4.00,250.75\n").bad_rows.empty());
+}
+
+TEST(TypedRows, DittoMarksSwallowNoShortRow) {
+  EXPECT_EQ(typed("name,credit,amount,month,note\nA,1,13.00,May,\"\nB,2,29.00,\"\n").bad_rows.size(), 1U);
+}
+
 TEST(TypedRows, AColumnWithoutAHeadingIsNamedAsLeftOut) {
   EXPECT_EQ(typed(",credit,amount,\n0,1,900,\n").ignored_columns, std::vector<std::string>{"column 1"});
 }
