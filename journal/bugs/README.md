@@ -173,6 +173,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W706: An audit that fails has moved its state on](w706-a-failed-audit-moves-its-state.md)
 - [W707: An audit that resumes passes a store unread](w707-a-resumed-audit-passes-a-store-unread.md)
 - [W708: An upgrade fills no store on a vault host that was added](w708-an-added-vault-hosts-store-is-not-filled.md)
+- [W710: A witness confirms votes into its mount point](w710-a-witness-confirms-into-its-mount-point.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
