@@ -26,3 +26,4 @@ Only asking every other seat for its locks could do without that.
 
 **Tests.** The first five of `WitnessHosts.*`, `ReplicasWitnesses.*Final*`, `Agents.TellOnlyTheVeryNextProcessOfAFinalCopy`, and `test_replacing_dead_witnesses_hosts_in_two_seats_ends_the_stall`. The simulator's faults replace witnesses too.
 Mutants `witness-contacts-not-sent` and `witness-final-copy-*`.
+`WitnessHosts.ReplacingThemEndsTheStallThoughTheReplicasAreKilled` shows what is left, and is expected to fail.

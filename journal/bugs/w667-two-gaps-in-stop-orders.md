@@ -16,3 +16,4 @@ A stop that is proposed while one is in force names that one's position, and tak
 **What remains.** An admission of the key under a new number that was sent before the stop, and executes after it, is not refused. It needs a stop of its own.
 
 **Tests.** Two new `LedgerCases`, which the audit and the checker replay, and `test_stop_orders.py`. Mutants `stop-spares-the-same-key` and `stop-is-never-renewed`.
+`LateAdmissions.DoNotBringAStoppedKeyBackUnderANewNumber` shows what remains, and is expected to fail.

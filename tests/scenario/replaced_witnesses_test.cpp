@@ -1,5 +1,6 @@
 // Witnesses' hosts die, are replaced, or are out of a replica's reach.
 
+#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -31,6 +32,13 @@ class WitnessHosts : public Scenario {
   void kill_the_preferred_witnesses() {
     for (const Seat seat : {0, 1}) {
       for (const std::size_t index : {0, 1}) machines(seat).witnesses()[index]->keep_down(true);
+    }
+  }
+
+  void restart_the_replicas_agents() {
+    for (const Seat seat : {0, 1}) {
+      host(seat, 0).stop();
+      host(seat, 0).boot();
     }
   }
 
@@ -105,6 +113,45 @@ TEST_F(WitnessHosts, ReplacingThemLeasesLaterEndsTheStallOfTheSmallestPlan) {
   ASSERT_GE(machines(0).warden()->status().resumes, 2U);
   replace_the_dead_hosts();
   EXPECT_TRUE(settles());
+}
+
+TEST_F(WitnessHosts, ReplacingThemEndsTheStallThoughTheLastWasDownAsTheLeaseEnded) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
+  const std::array last{machines(0).witnesses().at(2), machines(1).witnesses().at(2)};
+  kill_the_preferred_witnesses();
+  pay();
+  ASSERT_FALSE(is_answered_within(8s));
+  for (Host* witness : last) witness->keep_down(true);
+  stage().run_for(lease());
+  for (Host* witness : last) {
+    witness->keep_down(false);
+    witness->boot();
+  }
+  replace_the_dead_hosts();
+  const KnownBug known("G711");
+  EXPECT_TRUE(is_answered_within(1min));
+}
+
+TEST_F(WitnessHosts, ReplacingThemEndsTheStallThoughTheAgentsRestartAfterTheLease) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
+  kill_the_preferred_witnesses();
+  pay();
+  ASSERT_FALSE(is_answered_within(lease()));
+  restart_the_replicas_agents();
+  replace_the_dead_hosts();
+  const KnownBug known("G711");
+  EXPECT_TRUE(is_answered_within(1min));
+}
+
+TEST_F(WitnessHosts, ReplacingThemEndsTheStallThoughTheReplicasAreKilled) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
+  kill_the_preferred_witnesses();
+  pay();
+  ASSERT_FALSE(is_answered_within(8s));
+  restart_the_replicas_agents();
+  replace_the_dead_hosts();
+  const KnownBug known("G686");
+  EXPECT_TRUE(is_answered_within(1min));
 }
 
 TEST_F(WitnessHosts, AFinalCopyGivesAnOldDiskItsVotesBack) {

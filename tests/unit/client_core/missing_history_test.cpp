@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fakes/known_bug.hpp"
 #include "unit/client_core/payer_world.hpp"
 
 namespace keelhold::fakes {
@@ -121,6 +122,18 @@ TEST_F(MissingHistory, ALostIdStopsOnlyUndatedKeysAndOnlyOnceTheLedgerForgetsIt)
   EXPECT_TRUE(is_healthy());
   expect_none_pays_again();
   EXPECT_EQ(world.calls_with("lost").size(), 1U);
+}
+
+TEST_F(MissingHistory, LostIdsThatAFileHasStopNoKeyAfterASiblingHasPaid) {
+  pay_more(40);
+  process->run_for(2min);
+  process.reset();
+  world.fill(ring + 3);  // the ledger forgets three ids that are in no file, but can be read
+  start();
+  process->lost_ids = {1, paid};
+  process->run_for(2min);
+  const KnownBug known("G712");
+  EXPECT_EQ(status_of("new"), PayStatus::decided);
 }
 
 TEST_F(MissingHistory, RetriesOfLostCallsHoldUpNoOthersAndAreGivenUp) {
