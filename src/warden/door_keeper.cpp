@@ -8,6 +8,8 @@ constexpr Duration alarm_delay = 5s;
 // Before a door is moved back to an address in the genesis file, and between such attempts.
 constexpr Duration hidden_patience = 1s;
 constexpr Duration return_gap = 30s;
+// For the bay of a failed successor to be wiped.
+constexpr Duration wipe_patience = 5s;
 
 }  // namespace
 
@@ -57,6 +59,7 @@ void DoorKeeper::tend(u16 door) {
     if (failed->was_running) failed_to_serve_[failed->host] = now;
     std::erase(failed_on_[door], failed->host);
     failed_on_[door].insert(failed_on_[door].begin(), failed->host);
+    last_failure_[door] = now;
   }
 
   processes = processes_of(door);
@@ -113,9 +116,24 @@ bool DoorKeeper::is_due(const DoorBay& bay) const {
          (disk.grant && disk.incarnation <= state_.doors.due_up_to);
 }
 
+// While the door serves, one failure does not cost its successor the fresh host.
+bool DoorKeeper::insists_on_moving(u16 door) const {
+  const Processes running = processes_of(door);
+  return !running.empty() && serves(*running.front()) && health_[door].failures <= 1;
+}
+
+bool DoorKeeper::awaits_room_elsewhere(u16 door, Place place) const {
+  if (!insists_on_moving(door) || place.host != processes_of(door).front()->disk.place.host) return false;
+  return std::chrono::abs(runtime_.now() - last_failure_[door]) < wipe_patience &&
+         std::ranges::any_of(state_.doors.bays, [&](const DoorBay& bay) {
+           return bay.disk.place.host != place.host && bay.disk.is_ordered_to<Wipe>() &&
+                  pool_.condition(bay.disk) == Condition::changing;
+         });
+}
+
 void DoorKeeper::start(u16 door) {
   const std::optional<Place> place = fresh_place(door);
-  if (!place) return;
+  if (!place || awaits_room_elsewhere(door, *place)) return;
   // The last door that new gateways find waits for such a bay, if one is about to be freed.
   const auto stays_found = [&](const DoorBay& bay) { return is_found(bay) && !bay.drain_ends; };
   const auto is_own = [&](const DoorBay& bay) { return bay.door == door && stays_found(bay); };
@@ -136,10 +154,11 @@ void DoorKeeper::start(u16 door) {
 }
 
 // Where this door has not failed, or did longest ago; then where the seat keeps a door at an address in the
-// genesis file; then not beside its predecessor; then on the host with the fewest doors.
+// genesis file; then not beside its predecessor; then on the host with the fewest doors. While it insists on
+// moving, failures only decide between hosts that are alike in the next two.
 std::optional<Place> DoorKeeper::fresh_place(u16 door) const {
   std::optional<Place> best;
-  std::tuple<std::ptrdiff_t, bool, bool, std::ptrdiff_t> best_rank;
+  std::tuple<std::ptrdiff_t, bool, bool, std::ptrdiff_t, std::ptrdiff_t> best_rank;
   const bool another_is_found = std::ranges::any_of(state_.doors.bays, [&](const DoorBay& bay) {
     return bay.door != door && is_found(bay) && processes_of(bay.door).back() == &bay;
   });
@@ -151,9 +170,10 @@ std::optional<Place> DoorKeeper::fresh_place(u16 door) const {
       return bay.disk.place.host == host && !bay.disk.is_ordered_to<Wipe>();
     };
     const auto is_predecessor = [&](const DoorBay& bay) { return is_here(bay) && bay.door == door; };
-    const std::tuple rank(failed_on.end() - std::ranges::find(failed_on, host),
+    const std::ptrdiff_t failed_lately = failed_on.end() - std::ranges::find(failed_on, host);
+    const std::tuple rank(insists_on_moving(door) ? 0 : failed_lately,
                           !another_is_found && !is_in_genesis(*place),
-                          std::ranges::any_of(state_.doors.bays, is_predecessor),
+                          std::ranges::any_of(state_.doors.bays, is_predecessor), failed_lately,
                           std::ranges::count_if(state_.doors.bays, is_here));
     if (best && rank >= best_rank) continue;
     best = place;

@@ -35,6 +35,8 @@ class DoorKeeper : DisklessKeeper {
   void retire(DoorBay& old, const DoorBay& successor);
   bool is_due(const DoorBay& bay) const;
   std::optional<HostId> host_to_return_to() const;
+  bool insists_on_moving(u16 door) const;
+  bool awaits_room_elsewhere(u16 door, Place place) const;
   void start(u16 door);
   std::optional<Place> fresh_place(u16 door) const;
 
@@ -44,6 +46,7 @@ class DoorKeeper : DisklessKeeper {
   std::vector<Time> failed_to_serve_ = std::vector<Time>(settings_.hosts.size());
   // By door: the hosts on which it has failed since its last rebuild, each once, the latest first.
   std::vector<std::vector<HostId>> failed_on_ = std::vector<std::vector<HostId>>(settings_.doors);
+  std::vector<Time> last_failure_ = std::vector<Time>(settings_.doors);
   std::vector<Health> health_ = std::vector<Health>(settings_.doors, Health{.served = opened_});
   std::vector<Time> last_in_service_ = std::vector<Time>(settings_.doors, opened_);
 };
