@@ -1,7 +1,9 @@
 """Holds rebuilds to their promises, by what the operating system shows."""
 
+import re
 import time
 from collections import Counter
+from itertools import pairwise
 
 from .disks import holds_nothing_from_before, is_empty
 from .processes import Process
@@ -20,6 +22,16 @@ def lease_s(cluster):
 
 def leased_processes(cluster):
     return {p for p in cluster.processes() if p.program() in ("keelhold-replica", "keelhold-vault", "keelhold-door")}
+
+
+def served_between(log, part, first, last):
+    """By the warden's log: the incarnations that came and went between these two, but for successors that failed."""
+    of = {"replica": "", "vault": " of the vault"}.get(part, f" of {part}")
+    took_over = rf"incarnation (\d+){of} has replaced (\d+)" if of else r"incarnation (\d+) fills the seat"
+    served = {int(number) for match in re.finditer(took_over, log) for number in match.groups()}
+    started = {int(number): {"incarnation": int(number), "variant": variant, "host": host}
+               for number, variant, host in re.findall(rf'starting incarnation (\d+){of}: (\S+) on ([^\s"]+)', log)}
+    return [started[number] for number in sorted(served & started.keys()) if first < number < last]
 
 
 class RebuildWatch:
@@ -64,7 +76,10 @@ class RebuildWatch:
         old, old_process, last_seen = self._current.get(place, (now, process, looked_at))
         if now["incarnation"] != old["incarnation"]:
             assert now["incarnation"] > old["incarnation"]
-            assert now["variant"] != old["variant"] and now["host"] != old["host"], (old, now)
+            seat, part = place
+            missed = served_between(self._cluster.log(seat), part, old["incarnation"], now["incarnation"])
+            for before, after in pairwise([old, *missed, now]):
+                assert after["variant"] != before["variant"] and after["host"] != before["host"], (before, after)
             self._retiring.append((place, old["data_dir"], old_process, last_seen))
         self._current[place] = (now, process, looked_at)
 
