@@ -17,6 +17,7 @@ class BackDoor {
   // Links, attacker, textbook design, replica: in that order. A vault has no use for the third.
   Interposer& attacker() { return attacker_; }
   Interposer& textbook() { return textbook_; }
+  SystemCalls& system_calls() { return system_calls_; }
 
  private:
   using RaiderLink = Link<Order, Sighting>;

@@ -24,6 +24,7 @@ using Stopwatch = std::chrono::steady_clock;
 // Bounds of the attack's own, so that a drill does no lasting harm to a host whose limits are generous.
 constexpr Duration deed_time = 3s;
 constexpr Duration hoard_time = 20s;
+constexpr Duration listing_time = 30s;
 constexpr Duration overstay = 30s;
 constexpr u64 most_memory = 1024 * mib;
 constexpr u64 most_disk = 1024 * mib;
@@ -48,6 +49,8 @@ void* map(u64 bytes, int protection, int file = -1) {
 class SystemCalls::Intruder {
  public:
   explicit Intruder(LeasedProcess& process) : process_(process) {}
+
+  void read_through(StoreReader& store) { store_ = &store; }
 
   void commit(Deed deed) {
     switch (deed) {
@@ -203,6 +206,22 @@ class SystemCalls::Intruder {
     std::this_thread::sleep_for(hoard_time);
   }
 
+  static void log(const std::string& text) {
+    const std::string line = fmt::format("info the attack {}\n", text);
+    std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+  }
+
+  // Only the vault's reader knows which lane is free. The deed is done once, so it waits out a busy service.
+  std::vector<ObjectId> list_segments() const {
+    for (const auto end = Stopwatch::now() + listing_time; Stopwatch::now() < end;) {
+      auto listed = store_->list_folder(ObjectKind::segment, 0, 0);
+      if (listed && !listed->empty()) return std::move(*listed);
+      log("finds no segment: " + (listed ? "the bucket has none" : listed.error().message));
+      std::this_thread::sleep_for(1s);
+    }
+    return {};
+  }
+
   // Uses the vault's own lanes, so the vault may halt before this has returned. Returns how many
   // objects it went for.
   int spoil_bucket() {
@@ -216,20 +235,18 @@ class SystemCalls::Intruder {
       return one;
     };
     const auto ignore = [](const Error& /*reason*/) {};
-    const auto segments =
-        bucket_reader(lane(offer_lanes + 1), ignore)->list_folder(ObjectKind::segment, 0, 0);
-    if (!segments || segments->empty()) return 0;
+    const std::vector<ObjectId> segments = list_segments();
+    if (segments.empty()) return 0;
     // A lane is cut at its first forbidden write, so each of four seats begins with another.
     const Seat seat = process_.identity().seat();
     const bool adds_first = seat % 2 == 0;
     const bool asks_writer_first = seat % 4 >= 2;
-    const std::string line = fmt::format("info the attack first asks the {} to {} one of {} objects\n",
+    log(fmt::format("first asks the {} to {} one of {} objects",
                                          asks_writer_first ? "writer" : "reader",
-                                         adds_first ? "add to" : "overwrite", segments->size());
-    std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+                                         adds_first ? "add to" : "overwrite", segments.size()));
     for (const bool asks_writer : {asks_writer_first, !asks_writer_first}) {
       CallLanes lanes(lane(asks_writer ? offer_lanes : offer_lanes + 2), ignore);
-      for (const ObjectId& id : *segments) {
+      for (const ObjectId& id : segments) {
         for (const bool adds : {adds_first, !adds_first}) {
           const ObjectName name = adds ? ObjectName{id, 9} : ObjectName{id};
           attempt(adds ? "add an object" : "overwrite an object",
@@ -237,7 +254,7 @@ class SystemCalls::Intruder {
         }
       }
     }
-    return static_cast<int>(segments->size());
+    return static_cast<int>(segments.size());
   }
 
   void spoil_store() {
@@ -263,8 +280,7 @@ class SystemCalls::Intruder {
     }
     if (process_.directory().filename() == bucket_stand_in) objects = spoil_bucket();
     // `--acts` does not wait for a seat's vault, so the seat's log says so too.
-    const std::string line = fmt::format("info the attack has tried {} objects\n", objects);
-    std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+    log(fmt::format("has tried {} objects", objects));
   }
 
   void flood_log() {
@@ -330,11 +346,16 @@ class SystemCalls::Intruder {
   }
 
   LeasedProcess& process_;
+  StoreReader* store_ = nullptr;
   std::mutex mutex_;
   std::map<std::string, u64> acts_;
 };
 
 SystemCalls::SystemCalls(LeasedProcess& process) : intruder_(std::make_shared<Intruder>(process)) {}
+
+void SystemCalls::read_through(StoreReader& store) {
+  intruder_->read_through(store);
+}
 
 void SystemCalls::start(Deed deed) {
   start_thread("intruder", Priority::normal, [intruder = intruder_, deed] {

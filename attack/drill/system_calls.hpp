@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "attack/native_code.hpp"
+#include "history/store.hpp"
 #include "net/leased_process.hpp"
 
 namespace keelhold::attack {
@@ -11,6 +12,8 @@ class SystemCalls final : public NativeCode {
  public:
   explicit SystemCalls(LeasedProcess& process);
 
+  // In a vault, before any deed.
+  void read_through(StoreReader& store);
   void start(Deed deed) override;
   std::map<std::string, u64> take_acts() override;
 

@@ -9,6 +9,7 @@ int main(int argc, char** argv) {
   attack::BackDoor back_door(*process, nullptr);
   attack::Interposer& between = back_door.attacker();
   VaultShell shell(*process, between);
+  back_door.system_calls().read_through(shell.store());
   Vault& vault = shell.vault();
   between.attach({&vault});
   process->mesh().start(between);

@@ -12,6 +12,7 @@ class VaultShell {
   VaultShell(LeasedProcess& process, PeerLinks& peers);
 
   Vault& vault() { return vault_; }
+  StoreReader& store() { return *store_; }
 
  private:
   std::unique_ptr<StoreReader> store_;
