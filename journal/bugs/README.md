@@ -10,6 +10,8 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [C751: The drills' images are approved without a word](c751-drill-images-are-approved-without-a-word.md)
 - [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
 - [G686: Replacing witnesses' dead hosts does not end the stall](g686-replacing-dead-witnesses-does-not-end-the-stall.md)
+- [G711: A final copy is lost without a crash, and the cluster stays stopped](g711-a-final-copy-is-lost-without-a-crash.md)
+- [G712: Readable ids beside lost ones stop a gateway](g712-readable-ids-beside-lost-ones-stop-a-gateway.md)
 - [G735: A statement chokes a slow link](g735-a-statement-chokes-a-slow-link.md)
 - [G744: One hashed key in 64 never gets a verdict](g744-a-hashed-key-never-gets-a-verdict.md)
 - [G749: In a busy book, a repeated `transfer` never gets its verdict](g749-a-repeat-in-a-busy-book-never-gets-its-verdict.md)
@@ -28,6 +30,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
 - [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
+- [T714: The test of history's size fails on an overloaded machine](t714-the-test-of-historys-size-needs-a-fast-machine.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
 - [W621: An empty mount point takes the only copies of new segments](w621-a-mount-point-takes-the-only-copies.md)
 - [W646: Account numbers and positions that a recovery lost are given out again](w646-lost-account-numbers-are-given-out-again.md)
@@ -363,6 +366,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G671: In a stall, callers that have hung up keep every place](g671-callers-that-hung-up-keep-every-place.md)
 - [G672: A renewed certificate that was unreadable for a moment is never loaded](g672-a-certificate-is-never-loaded.md)
 - [G675: `events --follow` runs on after its gateway is revoked](g675-a-revoked-follower-never-ends.md)
+- [G713: A restored ledger passes for an upgraded one](g713-a-restored-ledger-passes-for-an-upgraded-one.md)
 
 ## Faults in tests and guides
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)

@@ -17,3 +17,5 @@ A stop that is proposed while one is in force names that one's position, and tak
 
 **Tests.** Two new `LedgerCases`, which the audit and the checker replay, and `test_stop_orders.py`. Mutants `stop-spares-the-same-key` and `stop-is-never-renewed`.
 `LateAdmissions.DoNotBringAStoppedKeyBackUnderANewNumber` shows what remains, and is expected to fail.
+
+**A check that got weaker.** An entry does not show whether a stop renews one or replays it. So `audit`, `keelhold-check` and the ledger's invariants now accept any repeated stop, as a model testing this fix pointed out. They have no replacement as strict yet.

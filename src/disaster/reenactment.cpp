@@ -110,8 +110,8 @@ Expected<> Reenactment::begin_format3(Time time) {
   const auto* old = std::get_if<Format1Reenactment>(&replay_);
   if (old == nullptr) return {};
   if (!old->voids_for_skipped_ids().empty()) return broken();
-  auto state =
-      LedgerState::from(old->state(format1_ended_.value_or(time)), {.capacity = cluster_.remembered_calls()});
+  const Time ended = format1_ended_.value_or(journal_.size() > 0 ? time : Time{});
+  auto state = LedgerState::from(old->state(ended), {.capacity = cluster_.remembered_calls()});
   KEELHOLD_TRY(state);
   replay_.emplace<LedgerReplay>(std::move(*state));
   return {};

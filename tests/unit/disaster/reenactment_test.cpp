@@ -66,6 +66,14 @@ TEST_F(Reenactments, EndAtTheLastWholeCallClosingOrRunOfExpiries) {
   }
 }
 
+TEST_F(Reenactments, DoNotTakeANewLedgerForAnUpgradedOne) {
+  fakes::TestLedger test(shape);
+  test.call(0, MakeTransfer{0, 1, 1});
+  Reenactment without_checkpoint(world.cluster(), keys);
+  ASSERT_TRUE(without_checkpoint.add(test.journal().front()));
+  EXPECT_EQ(std::move(without_checkpoint).finish().value().state().counters().format1_ended, Time{});
+}
+
 TEST_F(Reenactments, RefuseABlockThatEndsWithinACall) {
   fakes::TestLedger test(shape);
   test.call(0, test.call_of(0, {CancelKey{}, CancelKey{}}));
