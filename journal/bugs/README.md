@@ -325,6 +325,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R688: A witness keeps a wrong time after its clock is mended](r688-a-witness-keeps-a-wrong-time.md)
 - [R689: Any dead host ends the alarm for unreached witnesses](r689-any-dead-host-hides-unreached-witnesses.md)
 - [R690: A disk that stalls for seconds causes a rebuild, or fails `keelhold rebuild`](r690-a-slow-disk-at-the-start-or-at-a-rebuild.md)
+- [R780: After one failure, a door is rebuilt on its own host](r780-a-door-is-rebuilt-on-its-own-host.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
@@ -378,3 +379,5 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T701: The two-faced attack never begins after a change of leader](t701-the-two-faced-attack-never-begins.md)
 - [T709: A test of the pace and a fuzzer fail by chance](t709-two-tests-fail-by-chance.md)
 - [T747: `provision` fails on a host that has the documented files](t747-provision-fails-with-the-documented-files.md)
+- [T781: The rebuild watch compares a process with its successor's successor](t781-the-rebuild-watch-compares-strangers.md)
+- [T782: The drill finds no object in a bucket](t782-the-drill-finds-no-object-in-a-bucket.md)
