@@ -16,3 +16,5 @@ To follow links inside a store was rejected: a sandboxed vault cannot, so a kept
 **Tests.** `test_nothing_behind_a_link_or_in_a_stray_folder_goes_unread`, `test_provision_writes_over_no_disk_that_has_served`.
 
 **Cost.** Each store is listed once more. A dead link must be removed, and the witness of a host that was added under another name must be named.
+
+**The fix had a bug.** It still resolved the path of an ignored seat's store, so `--ignore-seat` did not get past a link that loops. `test_a_named_disk_does_not_silently_replace_the_directorys_own` found that.

@@ -416,6 +416,7 @@ Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Sur
   auto all = survivors_in(directory);
   KEELHOLD_TRY(all);
   all->directories.insert(named.directories.begin(), named.directories.end());
+  std::erase_if(all->directories, [&](const auto& one) { return named.ignored.contains(one.first); });
   std::set<fs::path> roots;
   for (const fs::path& folder : {directory.hosts(), directory.stores()}) {
     auto entries = entries_of(folder);
