@@ -10,4 +10,4 @@
 
 **Rejected.** Skipping the check where numbers have a gap. A failed successor leaves one too, and doors share their numbers, so that would have hidden [R780](r780-a-door-is-rebuilt-on-its-own-host.md).
 
-**Test.** `test_rebuild_watch.py`.
+**Test.** `test_rebuild_watch.py`. A second model read the change, and found it as strict.

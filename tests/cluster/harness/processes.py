@@ -117,7 +117,7 @@ class Process:
 def processes_in(directory):
     """Every process that names `directory` in its arguments, and their descendants, but not our own commands."""
     parents = _parents()
-    named = {pid for pid in parents if str(directory) in _read(pid, "cmdline") and _is_keelhold(pid)}
+    named = {pid for pid in parents if _is_keelhold(pid) and str(directory) in _read(pid, "cmdline")}
     ours = {pid for pid in named if _descends_from(os.getpid(), pid, parents)}
     return families(named - ours)
 
