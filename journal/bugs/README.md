@@ -17,6 +17,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G749: In a busy book, a repeated `transfer` never gets its verdict](g749-a-repeat-in-a-busy-book-never-gets-its-verdict.md)
 - [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
 - [R490: In some seeds the cluster stays stopped](r490-seeds-in-which-the-cluster-stays-stopped.md)
+- [R715: A lost segment pins the safe mark](r715-a-lost-segment-pins-the-safe-mark.md)
 - [R721: One true disk is not enough if the others are far behind](r721-one-true-disk-far-ahead.md)
 - [R734: A scrub that lags skips segments in silence](r734-a-lagging-scrub-skips-segments.md)
 - [R736: A bay that is a file system of its own is never used, or never wiped](r736-lost-found-in-a-bay.md)
