@@ -1,13 +1,10 @@
 """A period costs the same whatever the stores hold. It counts processes, links and bytes, never seconds."""
 
-import os
-from contextlib import suppress
+from collections import defaultdict
 from dataclasses import dataclass
-from pathlib import Path
 from statistics import mode
 
 from harness import Process, stores, wait_until
-from harness.processes import families
 from harness.rebuilds import SHORT_PERIOD, leased_processes
 
 SEGMENT_BITS = 8
@@ -23,12 +20,22 @@ class Period:
     stored_bytes: float
 
 
-def sockets_of(process):
-    count = 0
-    with suppress(OSError):
-        for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
-            with suppress(FileNotFoundError):
-                count += os.readlink(descriptor).startswith("socket:")
+def leased_in(seat, leased):
+    agents = filter(None, (Process.of(host["agent_pid"]) for host in seat["hosts"]))
+    return leased & {process for agent in agents for process in agent.descendants()}
+
+
+def sockets_of(vault, seats, leased):
+    """A replica or vault that another seat is rebuilding is two processes. Only the one with more links to `vault` counts."""
+    own, table = vault.sockets(), vault.tcp_table()
+    links = {table[name][1::-1] for name in own if name in table}
+    far_ends = {name for name, row in table.items() if row[:2] in links}
+    count = len(own)
+    for seat in seats:
+        by_program = defaultdict(list)
+        for process in leased_in(seat, leased):
+            by_program[process.program()].append(len(far_ends.intersection(process.sockets())))
+        count -= sum(sum(counts) - max(counts) for counts in by_program.values())
     return count
 
 
@@ -46,8 +53,8 @@ def measure_a_period(new_cluster, history):
         own = seats[SEAT]
         is_settled = len(own["vaults"]) == len(own["doors"]) == 1 and own["vaults"][0]["serving"] and not (own["rebuild"] or own["kept"])
         if is_settled and (vault := Process.of(own["vaults"][0]["pid"])) and vault.age_s() > 3:
-            processes = leased_processes(cluster) & families(host["agent_pid"] for host in own["hosts"])
-            looks.append((len(processes), sockets_of(vault), state.stat().st_size))
+            leased = leased_processes(cluster)
+            looks.append((len(leased_in(own, leased)), sockets_of(vault, seats, leased), state.stat().st_size))
         return all(min(seat["rebuilds"], seat["vault_rebuilds"]) >= times for seat in seats)
 
     wait_until("everything is rebuilt twice, and was seen between rebuilds", lambda: is_rebuilt(2) and len(looks) >= 20)

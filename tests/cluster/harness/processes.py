@@ -86,15 +86,24 @@ class Process:
     def age_s(self):
         return time.clock_gettime(time.CLOCK_BOOTTIME) - self.start_ticks / os.sysconf("SC_CLK_TCK")
 
+    def sockets(self):
+        """One name for each descriptor."""
+        opened = []
+        with suppress(OSError):
+            for descriptor in Path(f"/proc/{self.pid}/fd").iterdir():
+                with suppress(FileNotFoundError):
+                    opened.append(os.readlink(descriptor))
+        return [name for name in opened if name.startswith("socket:")]
+
+    def tcp_table(self):
+        """The local end, remote end and state of every socket in its network, by name."""
+        rows = (line.split() for line in _read(self.pid, "net/tcp").splitlines()[1:])
+        return {f"socket:[{row[9]}]": tuple(row[1:4]) for row in rows}
+
     def listening_addresses(self):
-        opened = set()
-        for descriptor in Path(f"/proc/{self.pid}/fd").iterdir():
-            with suppress(FileNotFoundError):
-                opened.add(os.readlink(descriptor))
-        addresses = set()
-        for line in _read(self.pid, "net/tcp").splitlines()[1:]:
-            _, local, _, state, *_, inode = line.split()[:10]
-            if state == _LISTENING and f"socket:[{inode}]" in opened:
+        opened, addresses = self.sockets(), set()
+        for name, (local, _, state) in self.tcp_table().items():
+            if state == _LISTENING and name in opened:
                 host, port = (int(part, 16) for part in local.split(":"))
                 addresses.add((socket.inet_ntoa(struct.pack("=I", host)), port))
         return addresses
