@@ -7,12 +7,13 @@ using Status = OfferResult::Status;
 OfferResult CheckpointChecker::admit(const CheckpointOffer& offer, Time now) {
   const std::scoped_lock lock(mutex_);
   if (const auto* piece = std::get_if<PieceOffer>(&offer)) return admit_piece(piece->bytes);
-  const auto slot = static_cast<u64>((now.time_since_epoch() - now.time_since_epoch() % period_) / 1s);
-  OfferResult state = state_of(slot);
+  const auto current = static_cast<u64>((now.time_since_epoch() - now.time_since_epoch() % period_) / 1s);
+  if (slot_ >= current || state_of(slot_).status != Status::wanted) slot_ = current;
+  OfferResult state = state_of(slot_);
   const auto* manifest = std::get_if<ManifestOffer>(&offer);
   if (manifest == nullptr) return state;
   if (state.status == Status::stored) return {Status::refused, "this period has its checkpoint"};
-  return state.status == Status::wanted ? admit_manifest(*manifest, slot, now) : state;
+  return state.status == Status::wanted ? admit_manifest(*manifest, slot_, now) : state;
 }
 
 // From the store, since a hostile warden can start any number of checkers.

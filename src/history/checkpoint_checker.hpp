@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <mutex>
 
 #include "history/offer_result.hpp"
@@ -49,6 +50,9 @@ class CheckpointChecker {
   Duration period_;
   std::mutex mutex_;
   Verifier verifier_;
+  // Stays past its period's end until it has a checkpoint, since replicas may take longer than a period to
+  // make one.
+  u64 slot_ = std::numeric_limits<u64>::max();
   std::optional<u64> finished_slot_;
   StoredCheckpoint admitted_;
   std::size_t next_piece_ = 0;

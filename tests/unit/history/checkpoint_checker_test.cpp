@@ -55,6 +55,17 @@ TEST_F(StoredCheckpoints, OneIsTakenInEachPeriod) {
   EXPECT_EQ(*read_newest().value().at(1), Bytes(1000, 102));
 }
 
+TEST_F(StoredCheckpoints, APeriodWaitsForOneThatComesAfterItsEnd) {
+  const Time first = checker->admit(IsCheckpointWanted{}, now).wanted_since;
+  now += 2 * period;
+  EXPECT_EQ(checker->admit(IsCheckpointWanted{}, now).wanted_since, first);
+  EXPECT_TRUE(stores_whole(1));
+  EXPECT_EQ(checker->admit(IsCheckpointWanted{}, now).wanted_since, first + 2 * period);
+  EXPECT_TRUE(stores_whole(2));
+  EXPECT_EQ(admit(offer(3)), Status::refused);
+  EXPECT_EQ(*read_newest().value().at(1), Bytes(1000, 102));
+}
+
 TEST_F(StoredCheckpoints, NothingGetsInWithoutEnoughLiveSeats) {
   ManifestOffer changed = offer(1);
   changed.manifest.pieces[0] = sha256({piece(7)});
