@@ -95,20 +95,26 @@ bit has_lost;
 #endif
 byte offered; /* by any witness to this process */
 
-/* With FINAL_COPY a process may declare its copy final. Its agent tells the next process, or forgets. Once every witness
- * has answered, that copy alone will do. */
+/* With FINAL_COPY a process may declare its copy final. Its agent tells the next process which records that had, or
+ * forgets. That process has read enough once it has them all, from its disk or from any witnesses.
+ * The operators may also give their word for a disk, unless it has been set back. */
 byte final;       /* WRITE, and the copy */
 byte predecessors;
-bit has_final;    /* a witness has shown this process its predecessor's */
+bit is_set_back;
 #ifndef BREAK_no_vote_after_the_final_copy
 #define IS_IN_FINAL(record) (!final || final & (record))
 #else
 #define IS_IN_FINAL(record) 1
 #endif
 #ifndef BREAK_only_the_final_copy
-#define IS_FINAL(one) (predecessors == (WRITE | one.copy))
+#define COVERS_FINAL (predecessors && !(predecessors & ~WRITE & ~memory))
 #else
-#define IS_FINAL(one) 1
+#define COVERS_FINAL predecessors
+#endif
+#if defined(FINAL_COPY) && !defined(BREAK_limit_of_a_true_word)
+#define NOTE_SET_BACK is_set_back = 1
+#else
+#define NOTE_SET_BACK skip
 #endif
 
 hidden byte w;
@@ -125,7 +131,6 @@ inline start() {
   predecessors = (final -> final : predecessors);
 #endif
   final = 0;
-  has_final = 0;
   for (w : 0 .. WITNESSES - 1) {
     if /* A dead process's delta can only make the whole copy that it stands for. */
     :: witness[w].write & DELTA -> witness[w].orphan = witness[w].write & ~DELTA | witness[w].stored
@@ -144,7 +149,7 @@ active [RECORDS] proctype record() {
   :: d_step { has_read -> memory = memory | RECORD }
   :: d_step { has_read && memory & RECORD && MAY_TELL(RECORD) && IS_IN_FINAL(RECORD) -> told = told | RECORD }
 #ifndef OLD_WITNESSES
-  :: d_step { disk = disk & ~RECORD; start() }
+  :: d_step { disk = disk & ~RECORD; NOTE_SET_BACK; start() }
   :: d_step { disk = disk | ever & RECORD; start() }
 #endif
   od
@@ -152,10 +157,11 @@ active [RECORDS] proctype record() {
 
 active proctype replica() {
   do
-  :: d_step { disk = memory; ever = ever | memory }
+  :: d_step { disk = memory; ever = ever | memory; is_set_back = is_set_back && !has_read }
   :: d_step { start() }
 #ifdef FINAL_COPY
   :: d_step { !final -> final = (has_read -> WRITE | memory : predecessors) }
+  :: d_step { COVERS_FINAL || !is_set_back -> has_read = 1; shown = 0 }
 #endif
 #ifndef LATE_COPIES
   :: assert(!has_read || !(told & ~memory)) /* NO_VOTE_IS_FORGOTTEN */
@@ -187,14 +193,12 @@ active [WITNESSES] proctype host() {
           memory = (BITS(SELF.copy) > BITS(memory) -> SELF.copy : memory); /* The longest wins. */
 #endif
           shown = shown | 1 << INDEX;
-          has_final = has_final || IS_FINAL(SELF);
 #ifdef BREAK_writing_back
           restored = memory
 #endif
        :: else
        fi;
-       has_read = has_read || BITS(shown) >= READ_QUORUM || (BITS(shown) >= 2 || has_final) && ALL_ARE_OPEN;
-       has_final = has_final && !has_read;
+       has_read = has_read || BITS(shown) >= READ_QUORUM || BITS(shown) >= 2 && ALL_ARE_OPEN;
        shown = (has_read -> 0 : shown)
      }
   :: d_step { SELF.is_open && MAY_WRITE && !SELF.write -> SELF.write = WRITE | memory }

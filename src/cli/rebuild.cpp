@@ -13,7 +13,7 @@ Action rebuild_command(CLI::App& command) {
     KEELHOLD_TRY(surveyor);
     // The warden answers once it and most of its hosts have synced the request, and a disk may take 10 s for
     // each write before it counts as hung.
-    const auto status = surveyor->ask_rebuild(*seat, 30s);
+    const auto status = surveyor->order(*seat, AskRebuild{}, 30s);
     KEELHOLD_TRY(status);
     output.json = {{"seat", *seat}, {"replaces", status->incumbent.incarnation.value}};
     output.say("Incarnation {} of seat {} is being replaced. `keelhold status` shows how far that is.",

@@ -171,10 +171,10 @@ WardenStatus Surveyor::last_saved(Seat seat) const {
   return status;
 }
 
-Expected<WardenStatus> Surveyor::ask_rebuild(Seat seat, Duration limit) const {
+Expected<WardenStatus> Surveyor::order(Seat seat, const ToWarden& command, Duration limit) const {
   if (seat >= wardens_.size())
     return failure("there is no seat {}: they are 0 to {}", seat, wardens_.size() - 1);
-  auto answers = ask_wardens({wardens_[seat]}, key_, AskRebuild{}, limit);
+  auto answers = ask_wardens({wardens_[seat]}, key_, command, limit);
   if (!answers[0])
     return failure("the warden of seat {} does not answer, or keys/console is not its console_key", seat);
   return std::move(*answers[0]);

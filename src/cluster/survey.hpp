@@ -60,7 +60,7 @@ class Surveyor {
   // Nothing if the seat's warden does not answer.
   std::optional<WardenStatus> status_of(Seat seat, Duration limit) const;
   // The status at the moment when the warden had saved the request.
-  Expected<WardenStatus> ask_rebuild(Seat seat, Duration limit) const;
+  Expected<WardenStatus> order(Seat seat, const ToWarden& command, Duration limit) const;
 
  private:
   Surveyor(ClusterDirectory directory, std::vector<WardenConfig> configs, std::vector<WardenContact> wardens,

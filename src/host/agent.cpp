@@ -101,8 +101,8 @@ void Agent::on_relay(const Relay& relay) {
   machine_.tell(relay.bay, relay.message);
   // With its grant this process may vote, so no later one must be told.
   if (std::holds_alternative<Grant>(relay.message)) {
-    if (const auto digest = std::exchange(bays_[relay.bay].final_copy, std::nullopt))
-      machine_.tell(relay.bay, FinalCopy{*digest});
+    if (const auto outline = std::exchange(bays_[relay.bay].final_copy, std::nullopt))
+      machine_.tell(relay.bay, FinalCopy{*outline});
   }
   news_ = true;
 }
@@ -146,6 +146,7 @@ void Agent::on_process_message(Bay bay, FromProcess message) {
                           // It can be of any size, and wardens ask replicas for it themselves.
                           report.evidence.clear();
                           if (known.granted) bays_[bay].final_copy = report.disk.final_copy;
+                          report.disk.final_copy.reset();
                           drop_oversized_counts(report);
                           if (!known.replica || known.replica->phase != report.phase) note_change();
                           known.replica = std::move(report);

@@ -101,7 +101,7 @@ class Agent {
     std::string trouble;
     u64 crashed_serial = 0;
     // Of the last process that had a lease here. It is kept only in memory, where it cannot come back old.
-    std::optional<Digest> final_copy;
+    std::optional<Bytes> final_copy;
   };
 
   void look_into(Bay bay);

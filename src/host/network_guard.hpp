@@ -12,6 +12,7 @@ struct PortRange {
   Address first;
   u32 count = 1;
 
+  bool operator==(const PortRange&) const = default;
   bool contains(const Address& address) const {
     return address.ip == first.ip && address.port >= first.port && u32{address.port} < first.port + count;
   }

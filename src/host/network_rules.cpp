@@ -43,11 +43,6 @@ std::vector<PortRange> allowed_destinations(const Genesis& genesis, const AgentC
   return allowed;
 }
 
-std::vector<PortRange> allowed_destinations(std::vector<PortRange> by_role, const Grant& grant) {
-  if (grant.lease.terms.role != Role::replica) return by_role;
-  return allowed_destinations(std::move(by_role), WitnessContacts{grant.witness_contacts});
-}
-
 std::vector<PortRange> allowed_destinations(std::vector<PortRange> by_role,
                                             const WitnessContacts& witnesses) {
   for (const WitnessContact& witness : witnesses.contacts) by_role.push_back({witness.address});

@@ -10,7 +10,6 @@ namespace keelhold {
 std::vector<PortRange> allowed_destinations(const Genesis& genesis, const AgentConfig& config);
 
 // The same, and for a replica the witnesses that its warden names.
-std::vector<PortRange> allowed_destinations(std::vector<PortRange> by_role, const Grant& grant);
 std::vector<PortRange> allowed_destinations(std::vector<PortRange> by_role, const WitnessContacts& witnesses);
 
 // Where the holder of this lease may listen.

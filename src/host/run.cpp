@@ -37,6 +37,7 @@ namespace keelhold {
 namespace {
 
 constexpr Duration approval_beat = 1s;
+constexpr Duration config_beat = 1s;
 constexpr Duration master_retry_beat = 5s;
 constexpr Duration measuring_beat = 1s;
 // The watchdog waits this long after a lease's end, so that an agent that runs kills first, and logs why.
@@ -68,10 +69,12 @@ Expected<Programs> link_programs(const AgentConfig& config, const std::filesyste
 // The real host under an Agent.
 class Host final : public Machine {
  public:
-  Host(const AgentConfig& config, const std::filesystem::path& home, const Cluster& cluster, Master master,
-       Files& home_files, WardenRecord record, WitnessProcess* witness, const Sandbox& sandbox,
-       const Watchdog& watchdog, LogicLoop& loop)
+  Host(const AgentConfig& config, std::filesystem::path config_file, const std::filesystem::path& home,
+       const Cluster& cluster, Master master, Files& home_files, WardenRecord record, WitnessProcess* witness,
+       const Sandbox& sandbox, const Watchdog& watchdog, LogicLoop& loop)
       : config_(config),
+        config_file_(std::move(config_file)),
+        genesis_(cluster.genesis()),
         destinations_(allowed_destinations(cluster.genesis(), config)),
         master_(std::move(master)),
         home_files_(home_files),
@@ -119,6 +122,7 @@ class Host final : public Machine {
     if (loop_.now() >= next_refresh_) refresh_approval();
     if (loop_.now() >= next_master_save_) save_master();
     if (loop_.now() >= next_measuring_) measure();
+    if (loop_.now() >= next_config_read_) refresh_destinations();
     if (store_) follow_store();
     return std::min(witness_ != nullptr ? witness_->poll() : never, agent_.poll());
   }
@@ -233,8 +237,10 @@ class Host final : public Machine {
         return process.inmate.kill();
       }
     }
-    if (const auto* witnesses = std::get_if<WitnessContacts>(&message))
-      process.network.set_destinations(allowed_destinations(destinations_, *witnesses));
+    if (const auto* witnesses = std::get_if<WitnessContacts>(&message)) {
+      process.witnesses = *witnesses;
+      set_destinations(process);
+    }
     process.channel->send(message);
   }
 
@@ -311,6 +317,7 @@ class Host final : public Machine {
 
     Inmate inmate;
     NetworkGuard network;
+    std::optional<WitnessContacts> witnesses;  // once it has a lease; empty unless it is a replica
     std::unique_ptr<CheckerProcess> checker;  // of a vault
     u64 store_generation = 0;                 // likewise
     std::optional<Meter> meter;
@@ -353,13 +360,49 @@ class Host final : public Machine {
     auto meter = Meter::start(process.inmate, disks_.path(bay), config_.limits);
     KEELHOLD_TRY(meter);
     process.meter = std::move(*meter);
-    process.network.allow(allowed_destinations(destinations_, grant), allowed_listeners(lease, config_));
+    process.witnesses =
+        lease.role == Role::replica ? WitnessContacts{grant.witness_contacts} : WitnessContacts{};
+    process.network.allow(allowed_destinations(destinations_, *process.witnesses),
+                          allowed_listeners(lease, config_));
     if (process.checker) KEELHOLD_TRY(kill_after(process.checker->inmate().root(), lease.expires));
     // Killing the init kills the process only once the init gets a processor, for which the process competes.
     const auto itself = ProcessHandle::open(process.inmate.pid());
     KEELHOLD_TRY(itself);
     KEELHOLD_TRY(kill_after(*itself, lease.expires));
     return kill_after(process.inmate.root(), lease.expires);
+  }
+
+  void set_destinations(Process& process) {
+    if (process.witnesses)
+      process.network.set_destinations(allowed_destinations(destinations_, *process.witnesses));
+  }
+
+  // Hosts are listed when others have died. A restart would then end the replica, and with too few witnesses
+  // left it could not resume.
+  void refresh_destinations() {
+    next_config_read_ = loop_.now() + config_beat;
+    std::error_code error;
+    const auto written = std::filesystem::last_write_time(config_file_, error);
+    if (written == config_written_) return;
+    next_config_read_ = never;
+    loop_.run(
+        Queue::compute, [file = config_file_] { return load_agent_config(file); },
+        [this, written](const Expected<AgentConfig>& saved) {
+          next_config_read_ = loop_.now() + config_beat;
+          if (!saved && !config_failed_)
+            loop_.warn("keeping the hosts that were listed: {}", saved.error().message);
+          config_failed_ = !saved;
+          if (!saved) return;
+          config_written_ = written;
+          AgentConfig listed = config_;
+          listed.network = saved->network;
+          listed.network.drill = config_.network.drill;
+          auto destinations = allowed_destinations(genesis_, listed);
+          if (destinations == destinations_) return;
+          destinations_ = std::move(destinations);
+          for (auto& [bay, process] : processes_) set_destinations(process);
+          loop_.info("the changed lists of hosts in {} are in force", config_file_.string());
+        });
   }
 
   void log_refusal(Bay bay) {
@@ -446,7 +489,12 @@ class Host final : public Machine {
   }
 
   const AgentConfig& config_;
-  const std::vector<PortRange> destinations_;
+  const std::filesystem::path config_file_;
+  const Genesis& genesis_;
+  std::vector<PortRange> destinations_;
+  Time next_config_read_;
+  std::optional<std::filesystem::file_time_type> config_written_;
+  bool config_failed_ = false;
   bool guards_network_ = false;
   Time refusal_forgotten_;
   Master master_;
@@ -524,8 +572,8 @@ Expected<> run_agent(const std::filesystem::path& config_file, const std::filesy
                     owners.value_or(std::vector<CopyOwner>{}));
   }
   Handshaker handshaker;
-  Host host(*config, home, *cluster, std::move(*master), **files, *record, witness ? &*witness : nullptr,
-            sandbox, *watchdog, loop);
+  Host host(*config, config_file, home, *cluster, std::move(*master), **files, *record,
+            witness ? &*witness : nullptr, sandbox, *watchdog, loop);
   const Expected<std::unique_ptr<Listener>> listener =
       Listener::open(loop, handshaker, config->listen, {.key = *key, .callee = HolderOf{key->public_key()}},
                      [&](Session session) {

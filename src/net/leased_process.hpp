@@ -23,7 +23,7 @@ class LeasedProcess {
     std::function<Time()> poll;
     std::function<FromProcess()> report;  // asked ten times a second
     std::function<void(const Drain&)> on_drain;
-    std::function<void(const ToProcess&)> on_witness_news;  // WitnessContacts or FinalCopy
+    std::function<void(const ToProcess&)> on_witness_news;  // any other message
   };
 
   using Screen = Expected<> (*)(const Cluster&, Files&);

@@ -51,7 +51,13 @@ struct WitnessContacts {
 
 // From the agent, after a grant: the `final_copy` of the last process that had a lease in this bay.
 struct FinalCopy {
-  Digest digest{};
+  Bytes outline;
+};
+
+// The operators' word that no disk of the seat has been set back. It holds for one process and is never
+// stored, or a snapshot would bring it back.
+struct DisksAreTrue {
+  PublicKey process{};
 };
 
 enum class ReplicaPhase : u8 {
@@ -95,10 +101,15 @@ struct DiskReport {
   std::vector<WitnessStatus> witnesses;
   bool lacks_witnesses = false;  // too few have answered for so long that it asks to be replaced
   bool lacks_copies = false;     // all have answered, and too few still have its votes
-  // The digest of a copy that covers every vote that this process has sent, or ever will.
-  std::optional<Digest> final_copy;
+  bool is_known_old = false;     // a witness's copy rests on a block that the disk lacks
+  // The outline of a copy that covers every vote that this process has sent, or ever will. It goes no further
+  // than the agent, which does not read it.
+  std::optional<Bytes> final_copy;
   // A decided block that it has long been unable to execute, for want of the block or its batches.
   std::optional<Height> missing_block;
+
+  // DisksAreTrue would let it go on.
+  bool awaits_confirmation() const { return lacks_copies && !is_known_old; }
 };
 
 struct ReplicaReport {
@@ -126,6 +137,6 @@ struct ReplicaReport {
 
 // Reports come ten times a second, and at once when a replica's phase changes.
 using FromProcess = std::variant<Born, ReplicaReport, VaultReport, DoorReport>;
-using ToProcess = std::variant<Grant, Drain, WitnessContacts, FinalCopy>;
+using ToProcess = std::variant<Grant, Drain, WitnessContacts, FinalCopy, DisksAreTrue>;
 
 }  // namespace keelhold

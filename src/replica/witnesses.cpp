@@ -23,8 +23,13 @@ constexpr Duration min_hedge = 2ms;
 constexpr Duration max_hedge = 50ms;
 // A witness that is further behind gets a whole, which is about as long.
 constexpr std::size_t max_delta_records = 16;
-// Before the lease ends, for the final copy to reach a witness and its digest the agent.
+// Before the lease ends, for the final copy to reach a witness and its outline the agent.
 constexpr Duration final_copy_margin = 2s;
+
+struct FinalOutline {
+  VoterId voter;
+  VotePiece votes;
+};
 
 }  // namespace
 
@@ -34,8 +39,10 @@ void Witnesses::start(WitnessHello hello, const std::vector<WitnessContact>& con
   hello_ = std::move(hello);
   for (const WitnessContact& contact : contacts) links_by_index_.push_back({.contact = contact});
   copy_.join(logged);
+  logged_height_ = logged.basis.executed;
   has_read_ = is_first_process;
   if (has_read_) write_back();
+  consider_reading_done();
 }
 
 void Witnesses::on_contacts(const std::vector<WitnessContact>& contacts) {
@@ -51,9 +58,17 @@ void Witnesses::on_contacts(const std::vector<WitnessContact>& contacts) {
   }
 }
 
-void Witnesses::on_predecessors_final_copy(const Digest& digest) {
-  predecessors_final_copy_ = digest;
+void Witnesses::on_predecessors_final_copy(const Bytes& outline) {
+  predecessors_final_copy_ = outline;
   consider_reading_done();
+}
+
+// No vote leaves before the disk has it.
+void Witnesses::on_disks_are_true() {
+  if (!lacks_copies() || is_disk_known_old()) return;
+  runtime_.warn("goes on from its disk, by the operators' word that it is not old");
+  has_read_ = true;
+  write_back();
 }
 
 void Witnesses::enter(Link& link, Link::State state) {
@@ -103,6 +118,7 @@ void Witnesses::on_shown(Link& link, const ShownCopy& shown) {
     const auto piece = bytes.empty() ? VotePiece{} : decode<VotePiece>(bytes);
     is_copy = is_copy && piece;
     if (piece && copy_.join(*piece)) has_news = true;
+    if (piece) shown_height_ = std::max(shown_height_, piece->basis.executed);
   }
   link.had_copy = link.had_copy || is_copy;
   has_news_ = has_news_ || has_news;
@@ -110,23 +126,25 @@ void Witnesses::on_shown(Link& link, const ShownCopy& shown) {
     if (has_news) write_back();
     return;
   }
-  if (is_copy) link.shown = digest_of_whole(shown.pieces.front());
   consider_reading_done();
 }
 
 void Witnesses::consider_reading_done() {
   if (has_read_ || final_copy_ || count() == 0) return;
   const auto copies = static_cast<std::size_t>(std::ranges::count(links_by_index_, true, &Link::had_copy));
-  const bool has_final_copy = predecessors_final_copy_ &&
-                              std::ranges::count(links_by_index_, predecessors_final_copy_, &Link::shown) > 0;
+  const bool have_all_answered = std::ranges::all_of(links_by_index_, &Link::has_answered);
   // Two of four may never have been reached, and would otherwise be waited for for ever.
-  has_read_ = copies + 1 >= count() || ((copies >= WitnessLimits::write_quorum || has_final_copy) &&
-                                        std::ranges::all_of(links_by_index_, &Link::has_answered));
+  const bool are_enough =
+      copies + 1 >= count() || (copies >= WitnessLimits::write_quorum && have_all_answered);
+  has_read_ = are_enough || covers_final_copy();
   if (has_read_) write_back();
 }
 
-Digest Witnesses::digest_of_whole(ByteView whole) const {
-  return sha256({encode(VoterId{hello_.lease.terms.incarnation, hello_.first_key}), whole});
+// It does not matter whether the disk has supplied the votes, or a witness.
+bool Witnesses::covers_final_copy() const {
+  if (!predecessors_final_copy_) return false;
+  const auto outline = decode<FinalOutline>(*predecessors_final_copy_);
+  return outline && outline->voter == voter() && copy_.covers(outline->votes);
 }
 
 // One copy alone may lack votes that only the lost witnesses had. This process knows better, and dead hosts
@@ -145,7 +163,7 @@ Time Witnesses::consider_final_copy() {
   if (!has_read_) {
     final_copy_ = predecessors_final_copy_;
   } else if (up < WitnessLimits::write_quorum) {
-    final_copy_ = digest_of_whole(encode(copy_.whole()));
+    final_copy_ = encode(FinalOutline{voter(), copy_.outline()});
     write_back();
   }
   return never;

@@ -15,7 +15,8 @@ namespace keelhold {
 // Invariants:
 // - A record counts as witnessed once two witnesses have synced a copy that covers it.
 // - A resumed process writes nothing until it knows every vote that left. That takes copies from all its
-//   witnesses but one. Once every witness has answered, two copies will do, or its predecessor's final copy.
+//   witnesses but one, or all that was in its predecessor's final copy. Once every witness has answered, two
+//   copies will do, or the operators' word for its disk.
 // - Once a process has declared a copy final, nothing more counts as witnessed.
 // - Every copy that is shown is joined, however late, and the result is written back before the next vote.
 //
@@ -33,7 +34,9 @@ class Witnesses {
   // Where the witnesses of the seat's hosts are now. A replaced host is a witness that has lost its files.
   void on_contacts(const std::vector<WitnessContact>& contacts);
   // The final_copy() of the process just before this one, by the word of the host's agent.
-  void on_predecessors_final_copy(const Digest& digest);
+  void on_predecessors_final_copy(const Bytes& outline);
+  // The operators' word. It counts only while the process lacks_copies(), and no witness has refuted it.
+  void on_disks_are_true();
 
   void on_message(std::size_t index, const FromWitness& message);
   void on_down(std::size_t index);
@@ -61,8 +64,9 @@ class Witnesses {
   std::vector<WitnessStatus> statuses() const;
   // Every witness has answered, and a vote may be missing from all that they have shown.
   bool lacks_copies() const;
+  bool is_disk_known_old() const { return !has_read_ && shown_height_ > logged_height_; }
   // Declared as the lease ends, if too few witnesses are up for the next process to find two copies.
-  const std::optional<Digest>& final_copy() const { return final_copy_; }
+  const std::optional<Bytes>& final_copy() const { return final_copy_; }
 
  private:
   // A serial names one state of the copy. It rises with each record.
@@ -79,7 +83,6 @@ class Witnesses {
     bool is_preferred = false;
     bool has_answered = false;
     bool had_copy = false;
-    std::optional<Digest> shown;    // of the whole with which its copy began
     std::optional<Serial> overdue;  // the last connection may still answer this, until the next is made
     // Of this connection.
     Serial sent = 0;
@@ -100,7 +103,8 @@ class Witnesses {
   void enter(Link& link, Link::State state);
   void on_shown(Link& link, const ShownCopy& shown);
   void consider_reading_done();
-  Digest digest_of_whole(ByteView whole) const;
+  VoterId voter() const { return {hello_.lease.terms.incarnation, hello_.first_key}; }
+  bool covers_final_copy() const;
   Time consider_final_copy();
   void discount_own_pause();
   static void resume_writing(Link& link);
@@ -121,11 +125,13 @@ class Witnesses {
   OwnPauses pauses_{runtime_.now()};
 
   VoteCopy copy_;
+  Height logged_height_;  // executed, by the log as this process found it
+  Height shown_height_;   // the same, by the witnesses' copies
   bool has_read_ = false;
   bool has_news_ = false;
-  std::optional<Digest> predecessors_final_copy_;
+  std::optional<Bytes> predecessors_final_copy_;
   bool has_probed_ = false;  // its witnesses, before its lease ends
-  std::optional<Digest> final_copy_;
+  std::optional<Bytes> final_copy_;
   std::deque<std::pair<LogMark, VoteBasis>> unsynced_states_;
   // These wait for the block that began their epoch to be synced.
   std::deque<std::pair<LogMark, VoteRecord>> held_back_;

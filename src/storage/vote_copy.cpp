@@ -74,4 +74,17 @@ VotePiece VoteCopy::whole() const {
   return piece;
 }
 
+VotePiece VoteCopy::outline() const {
+  VotePiece piece = whole();
+  for (VoteRecord& record : piece.records) {
+    if (auto* lock = std::get_if<Lock>(&record))
+      *lock = {lock->view, {.epoch = lock->block.epoch, .height = lock->block.height}};
+  }
+  return piece;
+}
+
+bool VoteCopy::covers(const VotePiece& piece) const {
+  return !VoteCopy(*this).join(piece);
+}
+
 }  // namespace keelhold

@@ -41,6 +41,10 @@ class VoteCopy {
 
   const VoteBasis& basis() const { return basis_; }
   VotePiece whole() const;
+  // The whole without its locks' contents and proofs. It is good only for covers().
+  VotePiece outline() const;
+  // Joining the piece would add nothing.
+  bool covers(const VotePiece& piece) const;
 
  private:
   struct EpochVotes {

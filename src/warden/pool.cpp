@@ -363,7 +363,26 @@ void Pool::send_orders(WardenLinks& links) {
       send(disk, Relay{disk.place.bay, disk.order.serial, std::move(grant)}, links);
     }
   });
-  for (const ReplicaDisk& replica : state_.replicas) send_witness_contacts(replica.disk, links);
+  for (const ReplicaDisk& replica : state_.replicas) {
+    send_witness_contacts(replica.disk, links);
+    send_confirmation(replica.disk, links);
+  }
+}
+
+std::optional<PublicKey> Pool::unconfirmed_process(const Disk& disk) const {
+  const ReplicaReport* said = replica_report(disk);
+  if (said == nullptr || !said->disk.awaits_confirmation() || !disk.grant) return std::nullopt;
+  return disk.grant->lease.terms.key;
+}
+
+void Pool::confirm(const Disk& disk) {
+  if (const auto key = unconfirmed_process(disk)) confirmed_[disk.place] = *key;
+}
+
+void Pool::send_confirmation(const Disk& disk, WardenLinks& links) {
+  const auto word = confirmed_.find(disk.place);
+  if (word != confirmed_.end() && word->second == unconfirmed_process(disk))
+    send(disk, Relay{disk.place.bay, disk.order.serial, DisksAreTrue{word->second}}, links);
 }
 
 void Pool::send_witness_contacts(const Disk& disk, WardenLinks& links) {

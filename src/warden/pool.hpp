@@ -77,6 +77,8 @@ class Pool {
   bool restart(Disk& disk);
   void kill(Disk& disk);
   void wipe(Disk& disk);
+  // Passes the operators' word on to the disk's process, if that is waiting for it.
+  void confirm(const Disk& disk);
   // Signs the lease of a process that has been born, unless its order has had one. `duties` lacks just that.
   void grant(Disk& disk, Role role, Grant duties = {});
 
@@ -110,6 +112,8 @@ class Pool {
   const ProcessReport* process(const Disk& disk) const;
   Condition condition_after_start(const Disk& disk, const BayReport& bay) const;
   void order(Disk& disk, decltype(BayOrder::action) action);
+  void send_confirmation(const Disk& disk, WardenLinks& links);
+  std::optional<PublicKey> unconfirmed_process(const Disk& disk) const;
   void send_witness_contacts(const Disk& disk, WardenLinks& links);
   void send(const Disk& disk, const ToAgent& message, WardenLinks& links);
 
@@ -124,6 +128,7 @@ class Pool {
   OwnPauses pauses_{runtime_.now()};
   UnreachedWitnesses unreached_;
   std::map<Place, Sent> sent_;
+  std::map<Place, PublicKey> confirmed_;  // the process that has the operators' word
 };
 
 // What the saved state alone says of a disk.

@@ -113,6 +113,10 @@ void ReplicaKeeper::begin_rebuild(std::string reason) {
   state_.rebuild = Rebuild{.reason = std::move(reason), .since = runtime_.now()};
 }
 
+void ReplicaKeeper::confirm_disks() {
+  for (const ReplicaDisk& replica : state_.replicas) pool_.confirm(replica.disk);
+}
+
 // No replica may ever run on them again, or come near enough to the other side to leave a notice.
 void ReplicaKeeper::dispute_disks() {
   must_reach_.reset();
@@ -448,12 +452,21 @@ void ReplicaKeeper::describe_witnesses(const DiskReport& disk, std::vector<Alarm
                       fmt::format("the replica cannot reach {} of its {} witnesses, though they run: on {}",
                                   names.size(), disk.witnesses.size(), fmt::join(names, ", "))});
   }
-  if (disk.lacks_copies) {
-    alarms.push_back({"witness_down",
-                      "too few witnesses still have the replica's votes, so it cannot tell whether its disk "
-                      "is old, and waits for a rebuild. If the cluster stays stopped with every host up, "
-                      "wipe nothing, and run `keelhold recover` on all seats' disks"});
-  }
+  if (!disk.lacks_copies) return;
+  const std::string step =
+      disk.is_known_old
+          ? "This disk is old, so run"
+          : fmt::format(
+                "If this disk has not been restored or set back, run `keelhold confirm-disks --seat {}`. "
+                "If it may have been, run",
+                settings_.seat);
+  alarms.push_back(
+      {"witness_down",
+       fmt::format("too few witnesses still have the replica's votes, so it waits for a rebuild. "
+                   "Wipe nothing, bring back every host that you can, and stop there if the "
+                   "cluster answers. "
+                   "{} `keelhold recover` on all seats' disks",
+                   step)});
 }
 
 // The replica may lie. A cluster that has stopped orders no read, and one that is merely idle does.

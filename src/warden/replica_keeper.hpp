@@ -18,6 +18,7 @@ class ReplicaKeeper : Keeper {
   // Wipes a kept disk if a rebuild waits for a host, and nothing is lost by that.
   void make_room(const VaultKeeper& vault);
   void begin_rebuild(std::string reason);
+  void confirm_disks();
 
   // The handover to submit, if any.
   std::optional<HandoverOrder> handover() const;

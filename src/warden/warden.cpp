@@ -321,6 +321,10 @@ void Warden::rebuild_now() {
   parts_->doors.rebuild_all();
 }
 
+void Warden::confirm_disks() {
+  parts_->replicas.confirm_disks();
+}
+
 bool Warden::is_saved() const {
   return parts_->store.is_saved();
 }

@@ -46,6 +46,9 @@ class Warden {
 
   // Brings the seat's rebuild forward. It cannot be forgotten once is_saved().
   void rebuild_now();
+  // The operators' word that no disk of this seat has been set back. It goes to the replicas that are waiting
+  // now, and is not kept.
+  void confirm_disks();
   bool is_saved() const;
 
   // Called after every run of events and finished jobs, and no later than the time that it returns.

@@ -1,6 +1,5 @@
 // Witnesses' hosts die, are replaced, or are out of a replica's reach.
 
-#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -52,6 +51,14 @@ class WitnessHosts : public Scenario {
         dead->boot();
       }
     }
+  }
+
+  void confirm_the_disks_when_asked() {
+    const auto asks = [&](Seat seat) {
+      return says(seat, "witness_down", fmt::format("keelhold confirm-disks --seat {}", seat));
+    };
+    ASSERT_TRUE(eventually([&] { return asks(0) && asks(1); }));
+    for (const Seat seat : {0, 1}) machines(seat).warden()->confirm_disks();
   }
 
   // Seats 0 to 2 confirm a transfer that seat 3 misses, and `old_disks` too.
@@ -128,30 +135,85 @@ TEST_F(WitnessHosts, ReplacingThemEndsTheStallThoughTheLastWasDownAsTheLeaseEnde
     witness->boot();
   }
   replace_the_dead_hosts();
-  const KnownBug known("G711");
   EXPECT_TRUE(is_answered_within(1min));
 }
 
-TEST_F(WitnessHosts, ReplacingThemEndsTheStallThoughTheAgentsRestartAfterTheLease) {
+TEST_F(WitnessHosts, ReplacingThemEndsTheStallThoughAllThreeHaveDied) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
+  for (const Seat seat : {0, 1}) {
+    for (Host* witness : machines(seat).witnesses()) witness->keep_down(true);
+  }
+  pay();
+  ASSERT_FALSE(is_answered_within(lease()));
+  replace_the_dead_hosts();
+  EXPECT_TRUE(is_answered_within(1min));
+}
+
+TEST_F(WitnessHosts, TheNamedStepEndsTheStallIfTheAgentsRestartAfterTheLease) {
   ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
   kill_the_preferred_witnesses();
   pay();
   ASSERT_FALSE(is_answered_within(lease()));
   restart_the_replicas_agents();
   replace_the_dead_hosts();
-  const KnownBug known("G711");
+  ASSERT_NO_FATAL_FAILURE(confirm_the_disks_when_asked());
   EXPECT_TRUE(is_answered_within(1min));
 }
 
-TEST_F(WitnessHosts, ReplacingThemEndsTheStallThoughTheReplicasAreKilled) {
+TEST_F(WitnessHosts, TheNamedStepEndsTheStallIfTheReplicasAreKilled) {
   ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
   kill_the_preferred_witnesses();
   pay();
   ASSERT_FALSE(is_answered_within(8s));
   restart_the_replicas_agents();
   replace_the_dead_hosts();
-  const KnownBug known("G686");
+  ASSERT_NO_FATAL_FAILURE(confirm_the_disks_when_asked());
   EXPECT_TRUE(is_answered_within(1min));
+}
+
+TEST_F(WitnessHosts, ConfirmedDisksKeepATransferThatNoWitnessHas) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
+  ASSERT_NO_FATAL_FAILURE(confirm_without_seat_three());
+  kill_the_preferred_witnesses();
+  for (const Seat seat : {0, 1, 2}) machines(seat).cut_power();
+  replace_the_dead_hosts();
+  for (const Seat seat : {0, 1, 3}) machines(seat).boot();
+  ASSERT_NO_FATAL_FAILURE(confirm_the_disks_when_asked());
+  member().read(0);
+  EXPECT_TRUE(is_answered_within(1min));
+}
+
+TEST_F(WitnessHosts, TheWordHoldsOnlyForAProcessThatWasWaitingForIt) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
+  kill_the_preferred_witnesses();
+  restart_the_replicas_agents();
+  replace_the_dead_hosts();
+  ASSERT_NO_FATAL_FAILURE(confirm_the_disks_when_asked());
+  restart_the_replicas_agents();
+  stage().run_for(2s);
+  for (const Seat seat : {0, 1}) machines(seat).warden()->confirm_disks();
+  pay();
+  EXPECT_FALSE(is_answered_within(30s));
+}
+
+TEST_F(WitnessHosts, NoWordCountsForADiskThatTheLastWitnessShowsToBeOld) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
+  for (const Seat seat : {0, 1}) old_disks.at(seat).copy_from(disk(seat));
+  order_blocks_through(report(1).executed + 4);
+  stage().run_for(1s);
+  kill_the_preferred_witnesses();
+  for (const Seat seat : {0, 1}) {
+    machines(seat).cut_power();
+    disk(seat).copy_from(old_disks.at(seat));
+  }
+  replace_the_dead_hosts();
+  for (const Seat seat : {0, 1}) machines(seat).boot();
+  for (const Seat seat : {0, 1}) {
+    ASSERT_TRUE(eventually([&] { return says(seat, "witness_down", "is old, so run `keelhold recover`"); }));
+    machines(seat).warden()->confirm_disks();
+  }
+  pay();
+  EXPECT_FALSE(is_answered_within(30s));
 }
 
 TEST_F(WitnessHosts, AFinalCopyGivesAnOldDiskItsVotesBack) {

@@ -74,10 +74,9 @@ void ConsoleServer::accept(Session session) {
       loop_, std::move(session), warden_limits,
       CallerLink::Handlers{.on_message =
                                [this, id, may_rebuild](ToWarden question) {
-                                 if (std::holds_alternative<AskRebuild>(question)) {
-                                   if (!may_rebuild) return;
-                                   warden_.rebuild_now();
-                                 }
+                                 if (!may_rebuild && !std::holds_alternative<AskStatus>(question)) return;
+                                 if (std::holds_alternative<AskRebuild>(question)) warden_.rebuild_now();
+                                 if (std::holds_alternative<ConfirmDisks>(question)) warden_.confirm_disks();
                                  callers_.at(id).question = question;
                                },
                            .on_down = [this, id](const Error& /*reason*/) { callers_.erase(id); }});

@@ -12,8 +12,9 @@ namespace keelhold {
 
 struct AskStatus {};
 struct AskRebuild {};  // answered once the warden has saved it
+struct ConfirmDisks {};
 
-using ToWarden = std::variant<AskStatus, AskRebuild>;
+using ToWarden = std::variant<AskStatus, AskRebuild, ConfirmDisks>;
 
 struct WardenContact {
   Address address;

@@ -104,7 +104,7 @@ TEST_F(Agents, FallSilentWhileAKilledProcessDoesNotEnd) {
 TEST_F(Agents, TellOnlyTheVeryNextProcessOfAFinalCopy) {
   start_process();
   ASSERT_EQ(after(grant(key)), Acts{"tell"});
-  agent.on_process_message(0, ReplicaReport{.disk = {.final_copy = Digest{1}}});
+  agent.on_process_message(0, ReplicaReport{.disk = {.final_copy = Bytes{1}}});
   for (const u64 serial : {6, 7}) {
     agent.on_exit(0, "exit status 0");
     ASSERT_EQ(after(BayOrder{0, serial, Start{}}), Acts{"start"});

@@ -40,6 +40,17 @@ struct ReplicasWitnesses : testing::Test, WitnessLinks {
     sent = {};
   }
 
+  // What a process with these votes reports as its lease ends, if no witness is up.
+  Bytes final_copy_of(const VotePiece& votes) {
+    WitnessHello ending = hello;
+    ending.lease.terms.starts = scheduler.now() - 20s;
+    ending.lease.terms.expires = scheduler.now() + 1s;
+    Witnesses predecessor{runtime, *this};
+    predecessor.start(ending, std::vector<WitnessContact>(4), votes, true);
+    predecessor.poll(0);
+    return predecessor.final_copy().value();
+  }
+
   void settle(Duration duration = 100us) {
     runtime.wake();
     scheduler.run_for(duration);
@@ -195,13 +206,56 @@ TEST_F(ReplicasWitnesses, NoVoteCountsOnceACopyIsDeclaredFinal) {
 }
 
 TEST_F(ReplicasWitnesses, OneCopyIsNotEnoughIfAnotherWasFinal) {
+  const Bytes outline = final_copy_of({.records = {lock_at(1), lock_at(2)}});
   start(false);
-  witnesses.on_predecessors_final_copy(Digest{1});
+  witnesses.on_predecessors_final_copy(outline);
   show(0, {{.records = {lock_at(1)}}});
   for (const std::size_t index : {1, 2, 3}) show(index, {});
   settle(6s);
   EXPECT_FALSE(has_written());
   EXPECT_TRUE(witnesses.lacks_copies());
+}
+
+TEST_F(ReplicasWitnesses, TheDiskAndAWitnessTogetherMayMakeUpTheFinalCopy) {
+  const Bytes outline = final_copy_of({.records = {lock_at(1), lock_at(2, 3)}});
+  start(false, {.records = {lock_at(2, 3)}});
+  witnesses.on_predecessors_final_copy(outline);
+  show(1, {});
+  EXPECT_FALSE(has_written());
+  show(0, {{.records = {lock_at(1), lock_at(2)}}});
+  EXPECT_EQ(locks_in(last_piece(1)), (std::map<u64, u64>{{1, 0}, {2, 3}}));
+}
+
+TEST_F(ReplicasWitnesses, AnotherVotersFinalCopyOrJunkProvesNothing) {
+  const Bytes outline = final_copy_of({});
+  hello.first_key = PublicKey{1};
+  start(false);
+  for (const Bytes& told : {outline, Bytes{}, Bytes{1, 2, 3}}) witnesses.on_predecessors_final_copy(told);
+  show(0, {{}});
+  EXPECT_FALSE(has_written());
+}
+
+TEST_F(ReplicasWitnesses, TheOperatorsWordCountsOnlyOnceEveryWitnessHasAnswered) {
+  start(false, {{.executed = {5}}});
+  for (const std::size_t index : {1, 2, 3}) show(index, {});
+  settle(6s);
+  witnesses.on_disks_are_true();
+  witnesses.on_state({.executed = {6}}, 0);  // it follows the blocks meanwhile
+  show(0, {{{.executed = {5}}}});
+  EXPECT_FALSE(has_written());
+  witnesses.on_disks_are_true();
+  settle();
+  EXPECT_TRUE(has_written());
+}
+
+TEST_F(ReplicasWitnesses, TheOperatorsWordDoesNotCountIfACopyRefutesIt) {
+  start(false, {{.executed = {5}}});
+  show(0, {{{.executed = {6}}}});
+  for (const std::size_t index : {1, 2, 3}) show(index, {});
+  settle(6s);
+  witnesses.on_disks_are_true();
+  settle();
+  EXPECT_FALSE(has_written());
 }
 
 TEST_F(ReplicasWitnesses, AResumedProcessReadsAllButOneBeforeItWritesAndJoinsThem) {
@@ -292,6 +346,23 @@ TEST(VoteCopies, KeepTheLaterOfEachWhateverTheOrder) {
     copy.join(VotePiece{.records = records});
     EXPECT_EQ(encode(copy.whole()),
               encode(VotePiece{.records = {EnteredView{{}, {3}}, Reservation{{}, {2}, {9}}, lock_at(4, 2)}}));
+  }
+}
+
+TEST(VoteCopies, CoverAnOutlineOnlyWithItsBlockAndEachOfItsRecords) {
+  const VotePiece all{{.executed = {3}}, {EnteredView{{}, {2}}, Reservation{{}, {2}, {9}}, lock_at(4, 2)}};
+  const auto copy_of = [](const VotePiece& piece) {
+    VoteCopy copy;
+    copy.join(piece);
+    return copy;
+  };
+  const VotePiece outline = copy_of(all).outline();
+  EXPECT_TRUE(copy_of(all).covers(outline));
+  EXPECT_FALSE(copy_of({{.executed = {2}}, all.records}).covers(outline));
+  for (std::size_t index = 0; index < all.records.size(); ++index) {
+    VotePiece older = all;
+    older.records[index] = lock_at(4, 1);
+    EXPECT_FALSE(copy_of(older).covers(outline)) << index;
   }
 }
 
