@@ -11,6 +11,17 @@ constexpr Duration return_gap = 30s;
 // For the bay of a failed successor to be wiped.
 constexpr Duration wipe_patience = 5s;
 
+// Replicas refuse a door that is older than one they have known, and a state from a snapshot has forgotten
+// the newest. Only its count of replicas is put right, by the roster. So doors leap to more than that many
+// replicas can have seen.
+void outrank_forgotten_doors(WardenState& state) {
+  constexpr u64 doors_per_replica = 32;
+  const Incarnation start = start_of_term(state.term);
+  const u64 replicas = std::max(state.last_incarnation, start).value - start.value;
+  const Incarnation bound{start.value + std::min(replicas * doors_per_replica, incarnations_per_term / 2)};
+  state.doors.last_incarnation = std::max(state.doors.last_incarnation, bound);
+}
+
 }  // namespace
 
 void DoorKeeper::decide() {
@@ -56,7 +67,10 @@ void DoorKeeper::tend(u16 door) {
   for (DoorBay* bay : processes) disks.push_back(&bay->disk);
   const bool newest_serves = !processes.empty() && serves(*processes.back());
   if (const auto failed = drop_failed(fmt::format("door {}", door), disks, newest_serves, health)) {
-    if (failed->was_running) failed_to_serve_[failed->host] = now;
+    if (failed->was_running) {
+      failed_to_serve_[failed->host] = now;
+      outrank_forgotten_doors(state_);
+    }
     std::erase(failed_on_[door], failed->host);
     failed_on_[door].insert(failed_on_[door].begin(), failed->host);
     last_failure_[door] = now;
