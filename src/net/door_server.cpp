@@ -37,7 +37,7 @@ struct DoorServer::State {
 
   struct Caller {
     PublicKey key{};
-    bool is_member = false;
+    std::optional<u32> member;
     bool answered = false;
   };
 
@@ -71,11 +71,13 @@ struct DoorServer::State {
 
   void admit(Session session) {
     const PublicKey key = session.peer_key;
-    if (logic == nullptr || !make_room_for(key)) return;
+    if (logic == nullptr) return;
     const std::optional<u32> member = member_of(key);
+    if (!make_room_for(key, member)) return;
     if (member) listener->reserve_room_for(session.peer_address.ip);
     const CallerId caller = next_caller++;
-    callers[caller] = {key, member.has_value()};
+    callers[caller] = {key};
+    if (member) enrol(callers[caller], *member);
     // A gateway that is held back keeps its connection, whatever the kernel holds for it. But it needs only
     // one.
     if (const auto own = by_key.emplace(key, caller).first; own != by_key.begin()) {
@@ -90,17 +92,28 @@ struct DoorServer::State {
 
   // A door that is joining knows no gateway. It greets every caller again when it opens.
   void look_up_again(CallerId id, Caller& caller) {
-    const std::optional<u32> member = caller.is_member ? std::nullopt : member_of(caller.key);
+    const std::optional<u32> member = caller.member ? std::nullopt : member_of(caller.key);
     if (!member) return;
-    caller.is_member = true;
+    enrol(caller, *member);
     carrier_of(id).move_to(id, *member);
   }
 
+  void enrol(Caller& caller, u32 member) {
+    caller.member = member;
+    ++held_by[member];
+    ++held_by_members;
+  }
+
+  bool has_spare_room(u32 member) {
+    return held_by[member] < limits.connections_per_member && held_by_members < limits.connections / 2;
+  }
+
   // A key's newest connections win, since its oldest may be dead without this end knowing.
-  bool make_room_for(const PublicKey& key) {
+  bool make_room_for(const PublicKey& key, std::optional<u32> member) {
     const auto oldest = by_key.lower_bound({key, 0});
     const auto count = std::distance(oldest, by_key.lower_bound({key, next_caller}));
-    if (static_cast<std::size_t>(count) >= limits.connections_per_key) drop(oldest->second);
+    if (static_cast<std::size_t>(count) >= limits.connections_per_key && !(member && has_spare_room(*member)))
+      drop(oldest->second);
     if (callers.size() >= limits.connections) drop_least_useful();
     return callers.size() < limits.connections;
   }
@@ -118,6 +131,10 @@ struct DoorServer::State {
     const auto gone = callers.find(caller);
     if (gone == callers.end()) return false;
     by_key.erase({gone->second.key, caller});
+    if (const std::optional<u32> member = gone->second.member) {
+      --held_by[*member];
+      --held_by_members;
+    }
     callers.erase(gone);
     unanswered.erase(caller);
     unanswered_but_known.erase(caller);
@@ -137,6 +154,8 @@ struct DoorServer::State {
   CallerId next_caller = 1;
   boost::unordered_flat_map<CallerId, Caller> callers;
   std::set<std::pair<PublicKey, CallerId>> by_key;
+  boost::unordered_flat_map<u32, std::size_t> held_by;  // connections, by member
+  std::size_t held_by_members = 0;
   std::set<CallerId> unanswered;
   std::set<CallerId> unanswered_but_known;
 

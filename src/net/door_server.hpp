@@ -11,6 +11,9 @@ struct DoorLimits {
   std::size_t handshake_threads = threads;
   std::size_t connections = 16'000;  // lowered to fit the limit on open files
   std::size_t connections_per_key = 8;
+  // Gateways may share a key. So it may have more while its member has fewer than this, and members hold less
+  // than half of the door.
+  std::size_t connections_per_member = 2000;
   decltype(Credentials::accepts) accepts;  // anybody, unless given
   // If the logic cuts batches on slots of this length, busy callers are read once in each, just before the
   // cut.

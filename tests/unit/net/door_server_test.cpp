@@ -129,6 +129,36 @@ TEST_F(DoorServers, AKeysOldestConnectionMakesRoomForItsNewest) {
   EXPECT_TRUE(keys.contains(bystander.id));
 }
 
+TEST_F(DoorServers, ManyGatewaysOfAMemberShareOneKey) {
+  open();
+  for (int count = 0; count < 150; ++count) connect(known_key);
+  EXPECT_EQ(keys.size(), 150U);
+}
+
+TEST_F(DoorServers, OneKeyTakesNoMoreThanItsMembersShare) {
+  open({.connections_per_key = 2, .connections_per_member = 5});
+  for (int round = 0; round < 2; ++round) {
+    for (int count = 0; count < 10; ++count) connect(known_key);
+    EXPECT_EQ(keys.size(), 5U);
+    callers.clear();
+    ASSERT_TRUE(run_until(loop, [&] { return keys.empty(); }));
+  }
+}
+
+TEST_F(DoorServers, SharedKeysLeaveHalfTheRoom) {
+  open({.connections = 10, .connections_per_key = 2});
+  for (int count = 0; count < 10; ++count) connect(known_key);
+  EXPECT_EQ(keys.size(), 5U);
+}
+
+TEST_F(DoorServers, StrangersTakeNoRoomFromASharedKey) {
+  open({.connections = 10, .connections_per_key = 2});
+  for (int count = 0; count < 10; ++count) connect();
+  const Caller& first = connect(known_key);
+  for (int count = 0; count < 4; ++count) connect(known_key);
+  EXPECT_TRUE(keys.contains(first.id));
+}
+
 TEST_F(DoorServers, StrangersCannotPushOutACallerThatWasAnswered) {
   open({.connections = 3});
   const Caller& customer = connect();
