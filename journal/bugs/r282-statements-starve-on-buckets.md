@@ -1,7 +1,5 @@
 # R282: Statements go unanswered when every store is a bucket on a starved machine
 
-**Open.**
-
 **How it showed.** In one of three runs of the roaming attack in `test_s3.py`, 31 of 13,259 requests were never answered. All were statements, and others took up to 70 s, from the load's 70th second on. Every payment was answered.
 All four stores were buckets on one radosgw, and the machine's load was about 77 on 32 cores. No store's alarm was raised.
 
@@ -14,6 +12,11 @@ A directory has the page cache, and passed the same attack.
 **What is left.** Statements that miss the cache can still ask more of a bucket than it gives, and each late one is then asked of the other seats too.
 
 **One cause is reproduced,** though we have not shown that it was that run's. A search waits at most 1 s for each source, and drops answers that come after it has tried them all. In a unit test at four seats, vaults that all take 2 s are heard in the end.
-At 5 s, 50 attempts in a row fail, although every vault answers each. Waiting longer would hold a search's place longer in an overload, which was not measured, so it is not changed.
+At 5 s, 50 attempts in a row failed, although every vault answered each.
 
-**Tests.** `Queries.AreAnsweredInTheEndThoughEveryVaultTakesFiveSeconds` is expected to fail.
+**Fix.** A replica keeps the replies that come after their search has ended, and the next search for the same thing begins with those. Gateways ask again, so each attempt gets further, however slow the stores are.
+Such a reply is verified like any other, and each seat has its own room for them. Waiting longer was rejected: it would hold a search's place longer in an overload, and any limit has a store that is slower.
+
+**Cost.** Up to 32 MiB of a replica's memory. The run with buckets on a starved machine was not repeated.
+
+**Tests.** `Queries.AreAnsweredInTheEndThoughEveryVaultTakesFiveSeconds`.

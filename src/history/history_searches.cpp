@@ -25,9 +25,13 @@ bool advance(EntriesAt& run, const FoundEntry& found) {
   return run.start++ == found.position;
 }
 
+u32 count_of(const Sought& sought) {
+  return std::visit([](const auto& kind) { return kind.count; }, sought);
+}
+
 // Whether the entries are what was sought, and have the form of entries with paths.
 bool answers(TreeShape shape, Sought sought, const std::vector<FoundEntry>& entries) {
-  const u32 count = std::visit([](const auto& kind) { return kind.count; }, sought);
+  const u32 count = count_of(sought);
   if (entries.size() > std::min<u64>(count, limits::entries_per_query)) return false;
   return std::ranges::all_of(entries, [&](const FoundEntry& found) {
     if (entry_length(found.entry) != found.entry.size()) return false;
@@ -73,6 +77,31 @@ std::optional<Bytes> proved_run(TreeShape shape, const FoundEntry& first, std::s
   return run;
 }
 
+// How many entries are wanted changes from one attempt to the next, so it is left out.
+LateReplies::Key key_of(const HistorySearches::Target& target, InstitutionId payer) {
+  LateReplies::Key key = encode(payer);
+  if (const auto* run = std::get_if<HistorySearches::RunFrom>(&target)) {
+    append_encoded(key, run->first.position);
+    return key;
+  }
+  Sought sought = std::get<Sought>(target);
+  std::visit([](auto& kind) { kind.count = 0; }, sought);
+  append_encoded(key, sought);
+  return key;
+}
+
+LookedUp as_reply_to(u64 search, const HistorySearches::Target& target, LookedUp reply) {
+  reply.query = search;
+  if (const auto* sought = std::get_if<Sought>(&target))
+    reply.entries.resize(std::min<std::size_t>(reply.entries.size(), count_of(*sought)));
+  return reply;
+}
+
+Chunks as_reply_to(u64 search, const HistorySearches::Target& /*target*/, Chunks reply) {
+  reply.query = search;
+  return reply;
+}
+
 }  // namespace
 
 HistorySearches::HistorySearches(const Cluster& cluster, Seat own_seat, Runtime& runtime, PeerLinks& peers,
@@ -83,11 +112,12 @@ HistorySearches::HistorySearches(const Cluster& cluster, Seat own_seat, Runtime&
       neighbours_(neighbours),
       tree_(tree),
       local_(local),
-      reputations_(cluster, own_seat, untried_source) {}
+      reputations_(cluster, own_seat, untried_source),
+      late_(cluster) {}
 
 HistorySearches::Id HistorySearches::start(const Target& target, InstitutionId payer, u64 place,
                                            std::function<void(Found)> done) {
-  Search& search = searches_[++last_id_] = {target, payer, place, std::move(done)};
+  Search& search = searches_[++last_id_] = {target, payer, place, std::move(done), key_of(target, payer)};
   payers_[payer].waiting.emplace(place, last_id_);
   wake_at(last_id_, search, runtime_.now() + longest_wait_to_start);
   return last_id_;
@@ -97,6 +127,9 @@ void HistorySearches::cancel(Id id) {
   const auto search = searches_.find(id);
   if (search == searches_.end()) return;
   wakes_.erase({search->second.wake, id});
+  for (const auto& [peer, asked] : search->second.asked) {
+    if (!asked.answered) late_.expect(id, peer, asked.source.seat, search->second.key, asked.at);
+  }
   Payer& payer = payers_.at(search->second.payer);
   if (payer.waiting.erase({search->second.place, id}) == 0) {
     --payer.running;
@@ -188,11 +221,12 @@ std::optional<PeerId> HistorySearches::next_source(const Search& search) const {
     return segment ? neighbour.offered.contains(*segment) : neighbour.offered.first < neighbour.offered.end;
   };
   // A seat's second source comes after every other seat's first, however many links a faulty one opens.
-  std::optional<std::tuple<bool, Duration, PeerId>> best;
+  std::optional<std::tuple<bool, bool, Duration, PeerId>> best;
   for (const auto& [peer, neighbour] : neighbours_.all()) {
     if (!may_have(peer, neighbour)) continue;
-    const std::tuple rank(search.seats_tried.contains(neighbour.seat), reputations_.cost(neighbour, now),
-                          peer);
+    const bool must_be_asked = late_.find(peer, neighbour.seat, search.key) == nullptr;
+    const std::tuple rank(must_be_asked, search.seats_tried.contains(neighbour.seat),
+                          reputations_.cost(neighbour, now), peer);
     if (!best || rank < *best) best = rank;
   }
   return best ? std::optional(std::get<PeerId>(*best)) : std::nullopt;
@@ -214,13 +248,18 @@ void HistorySearches::move_on(Id id) {
   const Neighbour& source = *neighbours_.find(*next);
   search.tried.insert(*next);
   search.seats_tried.insert(source.seat);
+  search.last_wait = false;
+  wake_at(id, search, now + patience());
+  if (const LateReplies::Kept* kept = late_.find(*next, source.seat, search.key)) {
+    search.asked[*next] = {source, now - kept->took};
+    return std::visit([&](const auto& reply) { on_reply(*next, as_reply_to(id, search.target, reply)); },
+                      kept->reply);
+  }
   search.asked[*next] = {source, now};
   const auto* run = std::get_if<RunFrom>(&search.target);
   peers_.send_to(*next, run != nullptr
                             ? HistoryMessage{request_for(id, *run)}
                             : HistoryMessage{LookUp{id, std::get<Sought>(search.target), search.payer}});
-  search.last_wait = false;
-  wake_at(id, search, now + patience());
 }
 
 // Under a fixed limit, vaults that are all slow would each be asked everything, and so get slower still.
@@ -234,23 +273,27 @@ void HistorySearches::wake_at(Id id, Search& search, Time when) {
   wakes_.emplace(when, id);
 }
 
-HistorySearches::Search* HistorySearches::take_answer(Id id, PeerId peer) {
-  const auto search = searches_.find(id);
-  if (search == searches_.end()) return nullptr;
+template <class Reply>
+HistorySearches::Search* HistorySearches::take_answer(PeerId peer, const Reply& reply) {
+  const auto search = searches_.find(reply.query);
+  if (search == searches_.end()) {
+    if (const Neighbour* source = neighbours_.find(peer)) late_.on_reply(peer, source->seat, reply, runtime_.now());
+    return nullptr;
+  }
   const auto asked = search->second.asked.find(peer);
   if (asked == search->second.asked.end() || std::exchange(asked->second.answered, true)) return nullptr;
   return &search->second;
 }
 
 void HistorySearches::on_reply(PeerId peer, const LookedUp& reply) {
-  const Search* search = take_answer(reply.query, peer);
+  const Search* search = take_answer(peer, reply);
   if (!search) return;
   if (!std::holds_alternative<Sought>(search->target)) return conclude(reply.query, peer, {}, true);
   judge(reply.query, peer, reply.entries);
 }
 
 void HistorySearches::on_reply(PeerId peer, const Chunks& reply) {
-  const Search* search = take_answer(reply.query, peer);
+  const Search* search = take_answer(peer, reply);
   if (!search) return;
   if (!std::holds_alternative<RunFrom>(search->target)) return conclude(reply.query, peer, {}, true);
   judge(reply.query, peer, reply);
@@ -312,6 +355,7 @@ void HistorySearches::conclude(Id id, std::optional<PeerId> peer, Found found, b
   const bool success = !found.run.empty() || !found.entries.empty();
   if (peer) {
     const Asked asked = search.asked.extract(*peer).mapped();
+    if (!success) late_.forget(*peer, asked.source.seat, search.key);
     if (lied) {
       reputations_.on_lied(asked.source, now);
     } else if (success) {
@@ -320,7 +364,10 @@ void HistorySearches::conclude(Id id, std::optional<PeerId> peer, Found found, b
       reputations_.on_failed(asked.source, now - asked.at, now);  // saying no is fine; saying it late is not
     }
   }
-  if (success) return finish(id, std::move(found));
+  if (success) {
+    search.asked.clear();  // nobody needs their replies
+    return finish(id, std::move(found));
+  }
   const auto still_due = [&](const auto& one) { return now < one.second.at + patience(); };
   if (std::ranges::none_of(search.asked, still_due)) move_on(id);
 }

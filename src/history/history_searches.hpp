@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "history/late_replies.hpp"
 #include "history/local_history.hpp"
 #include "history/neighbours.hpp"
 
@@ -56,6 +57,7 @@ class HistorySearches {
     InstitutionId payer = 0;
     u64 place = 0;
     std::function<void(Found)> done;
+    LateReplies::Key key;
     std::set<PeerId> tried;
     std::map<PeerId, Asked> asked;
     std::set<Seat> seats_tried;
@@ -78,7 +80,9 @@ class HistorySearches {
   void move_on(Id id);
   Duration patience() const;
   void wake_at(Id id, Search& search, Time when);
-  Search* take_answer(Id id, PeerId peer);
+  // Null unless a search waits for it.
+  template <class Reply>
+  Search* take_answer(PeerId peer, const Reply& reply);
 
   // No peer means this disk.
   void judge(Id id, std::optional<PeerId> peer, std::vector<FoundEntry> entries);
@@ -93,6 +97,7 @@ class HistorySearches {
   const JournalTree& tree_;
   LocalHistory& local_;
   Reputations reputations_;
+  LateReplies late_;
 
   Id last_id_ = 0;
   std::map<Id, Search> searches_;

@@ -1,6 +1,5 @@
 // Statements, old verdicts and the auditor's reads, wherever the entries are.
 
-#include "fakes/known_bug.hpp"
 #include "unit/vault/history_world.hpp"
 
 namespace keelhold::history_test {
@@ -235,7 +234,6 @@ TEST_F(Queries, AreAnsweredInTheEndThoughEveryVaultTakesFiveSeconds) {
     is_answered = !found(entries[0].question(attempt, entries.size())).empty();
   for (const auto& vault : vaults) vault->tamper = nullptr;
   expect_verdict(0, 0, entries.size());
-  const KnownBug known("R282");
   EXPECT_TRUE(is_answered);
 }
 
