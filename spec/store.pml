@@ -4,6 +4,7 @@
  * Seats are alike, so the attacker's is always number 0, and the others are kept sorted.
  *
  * LOSS: one store at a time is also lost whole.  ROOT: the attacker also has the store's host, and the store is a directory.
+ * ACCEPT: all copies but one may be lost at once, and the operators may accept the stores as they are. The attacker stays.
  * Left out: more than one segment, indexes, and liveness. */
 #define WEAK_QUORUM 2
 #define QUORUM 3
@@ -19,6 +20,7 @@
 byte seat[4] = {0, KEPT, KEPT, KEPT};
 bit cleaning;   /* the stolen leases have ended, and clean processes run in seat 0 */
 bit only_vault; /* the attacker has left that seat's replica alone */
+bit accepted;   /* `keelhold store accept` */
 hidden byte other;
 
 #define HAS(s, what) ((seat[s] & (what)) != 0)
@@ -37,6 +39,15 @@ hidden byte other;
 #define HOLDS(s) HAS(s, NAMED)
 #else
 #define HOLDS(s) HAS(s, SYNCED)
+#endif
+
+/* A vault also lets the mark pass a segment that 2f + 1 seats deny having, but only on an operator's word. */
+#define OFFERS(s) (HAS(s, KEPT | NAMED) && !HOSTILE(s))
+#define DENIED (OFFERS(0) + OFFERS(1) + OFFERS(2) + OFFERS(3) <= 4 - QUORUM)
+#ifdef BREAK_operators_word
+#define GIVEN_UP DENIED
+#else
+#define GIVEN_UP (DENIED && accepted)
 #endif
 
 #if defined(BREAK_quorum)
@@ -86,7 +97,7 @@ hidden byte other;
   STEP(COUNT(KEPT | NAMED) && !HAS(s, NAMED), SET(s, NAMED))                /* the writer links a file */ \
   STEP(HAS(s, NAMED) && !HAS(s, SYNCED), SET(s, SYNCED); CLEAR(s, LOST))    /* syncs, and acknowledges */ \
   STEP(HAS(s, NAMED) && !HAS(s, SYNCED), CLEAR(s, NAMED))                   /* or the power fails */ \
-  STEP(!HAS(s, SAID) && (HOLDS(s) || HOSTILE(s)), SET(s, SAID)) \
+  STEP(!HAS(s, SAID) && (HOLDS(s) || GIVEN_UP || HOSTILE(s)), SET(s, SAID)) \
   STEP(!HAS(s, SAFE) && (FOUND_SAFE || HOSTILE(s) && !only_vault), SET(s, SAFE)) \
   STEP(HAS(s, SAID), CLEAR(s, SAID))                                        /* a vault is replaced */ \
   STEP(HAS(s, SAFE), CLEAR(s, SAFE))                                        /* a replica is */ \
@@ -104,8 +115,14 @@ hidden byte other;
 active proctype world() {
   do
   STEPS(0) STEPS(1) STEPS(2) STEPS(3)
+#ifndef ACCEPT
   STEP(!cleaning, cleaning = 1; CLEAR(0, LEASED))
-#if defined(LOSS)
+#endif
+#if defined(ACCEPT)
+  STEP(seat[3] == KEPT, seat[0] = 0; seat[1] = 0; seat[2] = 0)
+  STEP(!accepted, accepted = 1)
+  :: assert(accepted || COUNT(KEPT | SYNCED) >= 1) /* ONLY_AN_OPERATOR_GIVES_UP_THE_LAST_COPY */
+#elif defined(LOSS)
   :: assert(COUNT(KEPT | SYNCED) >= 1) /* A_SEGMENT_OUTLIVES_A_STORE */
 #elif defined(BREAK_whole_copies) /* each store has half of it, in an erasure code of 2 from 4 */
   :: assert(ELSEWHERE(KEPT) >= 1 || ELSEWHERE(SYNCED) >= 2) /* A_SEGMENT_STAYS_IN_TWO_SEATS */

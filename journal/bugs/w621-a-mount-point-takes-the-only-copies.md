@@ -22,7 +22,10 @@ that is what `provision`, `recover` and earlier releases leave.
 **Cost.** A seat does not help to make segments safe while it refills. If history is lost for good and more than f stores are new, an operator must run `keelhold store accept`.
 A store that was deleted needs its `mkdir`, which the guide always asked for. `spec/store.pml` is unchanged: no step in it is forced, so it covers a vault that withholds its word.
 
-**What is left.** An old copy of the seat's own store counts at once, if it is put at the same path on the same mount. If more than f seats run on such copies and are then switched back,
-the segments of the meantime are only in those copies.
+**Old copies.** An old copy of the seat's own store has both marks, and at first it counted at once. So the home also records where the store's segments ended. A store that lacks more than the last of those is new again, until a census has found it whole.
+It gets a further mark that says so, since its other hosts must agree, and new segments would soon hide the gap. That costs one listing at each look, and a small write for each segment.
+
+**What cannot be told.** A copy that lacks nothing is the same as a store that was moved, and must count. Going back from it to the original is a rollback of that store, which the agent then reports as a new one.
+If that is done in every seat, copy the newer files over: names never clash.
 
 **Tests.** `test_nothing_is_written_into_the_mount_point_of_a_stores_volume`, `test_empty_directories_in_place_of_all_stores_take_no_only_copy` and `StoreIdentities.*`.

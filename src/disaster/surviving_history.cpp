@@ -39,14 +39,12 @@ std::vector<SurvivingDisk> SurvivingHistory::holders_of(SegmentNumber number) co
   return disks;
 }
 
-std::optional<std::vector<Digest>> SurvivingHistory::children_of(const TreeNode& node,
-                                                                 std::span<const SurvivingDisk> disks) {
-  for (const SurvivingDisk& disk : disks) {
-    auto children = source_of(disk).history.roots(node);
-    if (children) return std::move(*children);
-    note(disk, children.error());
-  }
-  return std::nullopt;
+std::vector<StoreAtHand> SurvivingHistory::at_hand(std::span<const SurvivingDisk> disks) {
+  std::vector<StoreAtHand> stores;
+  for (const SurvivingDisk& disk : disks)
+    stores.push_back(
+        {disk.seat, &source_of(disk).history, [this, disk](const Flaw& flaw) { note(disk, flaw); }});
+  return stores;
 }
 
 std::vector<Digest> SurvivingHistory::roots_named_on(const SurvivingDisk& disk, SegmentNumber number) {
@@ -94,7 +92,7 @@ std::optional<Digest> SurvivingHistory::root_of(SegmentNumber number) {
     const TreeNode node{page, *tree_.root_of(page)};
     const auto closer = trail_.sealed.find(shape.end_segment(page) - 1);
     auto children = closer != trail_.sealed.end() ? closer->second.closed.at(page.level - 1U).children
-                                                  : children_of(node, remains_.object_holders);
+                                                  : gather_roots(node, at_hand(remains_.object_holders));
     if (!children) children = guess_children(page);
     if (root_over(*children) != node.root) return std::nullopt;
     tree_.learn(page, *children);
@@ -105,34 +103,18 @@ std::optional<Digest> SurvivingHistory::root_of(SegmentNumber number) {
 std::optional<Bytes> SurvivingHistory::entries_with(const TreeNode& segment) {
   const auto fresh = trail_.sealed.find(segment.id.number);
   if (fresh != trail_.sealed.end()) return *fresh->second.entries;
-  return entries_with(segment, holders_of(segment.id.number));
-}
-
-std::optional<Bytes> SurvivingHistory::entries_with(const TreeNode& segment,
-                                                    std::span<const SurvivingDisk> disks) {
-  const auto roots = children_of(segment, disks);
-  if (!roots) return std::nullopt;
-  std::vector<Bytes> chunks(roots->size());
-  for (const SurvivingDisk& disk : disks) {
-    auto [read, flaw] = source_of(disk).history.chunks(segment, 0, chunks.size());
-    if (flaw) note(disk, *flaw);
-    for (std::size_t index = 0; index < chunks.size(); ++index) {
-      if (chunks[index].empty() && root_of_chunk(tree_.shape(), read[index]) == (*roots)[index])
-        chunks[index] = std::move(read[index]);
-    }
-    if (std::ranges::any_of(chunks, &Bytes::empty)) continue;
-    Bytes entries;
-    for (const Bytes& chunk : chunks) entries.insert(entries.end(), chunk.begin(), chunk.end());
-    return entries;
-  }
-  return std::nullopt;
+  return gather_entries(segment, at_hand(holders_of(segment.id.number)));
 }
 
 std::map<Digest, std::optional<Bytes>> SurvivingHistory::versions_on(const SurvivingDisk& disk,
                                                                      SegmentNumber number) {
+  std::vector<SurvivingDisk> disks{disk};
+  for (const SurvivingDisk& holder : holders_of(number)) {
+    if (&source_of(holder) != &source_of(disk)) disks.push_back(holder);
+  }
   std::map<Digest, std::optional<Bytes>> versions;
   for (const Digest& root : roots_named_on(disk, number))
-    versions[root] = entries_with({{0, number}, root}, {&disk, 1});
+    versions[root] = gather_entries({{0, number}, root}, at_hand(disks));
   return versions;
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "disaster/trail.hpp"
+#include "history/gathering.hpp"
 #include "history/journal_tree.hpp"
-#include "history/stored_history.hpp"
 
 namespace keelhold {
 
@@ -16,11 +16,11 @@ class SurvivingHistory {
   SegmentNumber followed() const { return tree_.sealed(); }
   // Of one of those, through the pages above it. Nothing if no survivor can make one of those whole.
   std::optional<Digest> root_of(SegmentNumber number);
-  // Each chunk from any survivor that has it intact.
+  // From all survivors together.
   std::optional<Bytes> entries_with(const TreeNode& segment);
 
-  // For a segment that nothing confirms: the roots under which the disk has it, each with the entries if they
-  // are intact.
+  // For a segment that nothing confirms: the roots under which the disk has it, each with the entries if the
+  // survivors can make them whole.
   std::map<Digest, std::optional<Bytes>> versions_on(const SurvivingDisk& disk, SegmentNumber number);
   std::vector<Digest> roots_named_on(const SurvivingDisk& disk, SegmentNumber number);
   std::vector<SurvivingDisk> holders_of(SegmentNumber number) const;
@@ -40,10 +40,9 @@ class SurvivingHistory {
 
   void note(const SurvivingDisk& disk, const Flaw& flaw);
   Source& source_of(const SurvivingDisk& disk);
-  std::optional<std::vector<Digest>> children_of(const TreeNode& node, std::span<const SurvivingDisk> disks);
+  std::vector<StoreAtHand> at_hand(std::span<const SurvivingDisk> disks);
   // By the segments' names alone, as most seats have them.
   std::vector<Digest> guess_children(NodeId page);
-  std::optional<Bytes> entries_with(const TreeNode& segment, std::span<const SurvivingDisk> disks);
 
   const Remains& remains_;
   const Trail& trail_;

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.hpp"
 #include "history/entries.hpp"
+#include "storage/first_disk.hpp"
 
 namespace keelhold {
 namespace {
@@ -35,6 +36,13 @@ SegmentNumber back_from(SegmentNumber end, SegmentNumber count) {
   return end - std::min(end, count);
 }
 
+// A founding, a recovery or an upgrade has put the earlier ones into the stores. No replica's disk has ever been
+// their keeper, so none waits for vaults to read them back.
+SegmentNumber first_own_segment(const Cluster& cluster, Files& files) {
+  const std::optional<UpgradeTerms> upgrade = upgrade_on(cluster, files).value_or(std::nullopt);
+  return std::max(cluster.first_entries(), upgrade ? upgrade->journal_size : 0) / cluster.segment_entries();
+}
+
 }  // namespace
 
 Archive::Archive(const Cluster& cluster, const Identity& identity, Runtime& runtime, Files& files,
@@ -44,6 +52,7 @@ Archive::Archive(const Cluster& cluster, const Identity& identity, Runtime& runt
       runtime_(runtime),
       tree_(TreeShape(cluster)),
       segment_bytes_(nominal_segment_bytes(tree_.shape())),
+      first_own_segment_(first_own_segment(cluster, files)),
       neighbours_(cluster, runtime),
       disk_(runtime, files, tree_),
       fetcher_(cluster, seat_, runtime, peers, neighbours_, disk_.local()),
@@ -170,12 +179,13 @@ Time Archive::poll() {
   const Time now = runtime_.now();
   const Time wake = std::min({now + tick, fetcher_.poll(), server_.poll()});
   if (journal_ == nullptr) return wake;
+  disk_.record_safe(std::min(safe_below_, sealed()));
   disk_.drop_below(std::min(safe_below_, back_from(sealed(), kept_at_hand)),
                    std::min(safe_below_, back_from(sealed(), pages_kept_for)));
   fetch_unsafe();
   // What was found safe must be remembered even if all replicas restart, or the vaults would have to read all
   // of history back. The disk's word counts only as this seat's, of f + 1.
-  const SegmentNumber found_safe = std::max(safe_below_, disk_.dropped_below());
+  const SegmentNumber found_safe = std::max({safe_below_, disk_.dropped_below(), first_own_segment_});
   const SegmentRange offered =
       disk_.present().size() > 0 ? disk_.present().bounds() : SegmentRange{sealed(), sealed()};
   return std::min({wake, disk_.poll(safe_below_), announcer_.poll(now, {sealed(), offered, found_safe})});

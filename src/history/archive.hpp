@@ -67,6 +67,7 @@ class Archive {
   JournalTree tree_;
   u64 segment_bytes_;             // of the newest
   SegmentNumber safe_below_ = 0;  // may be ahead of this replica
+  SegmentNumber first_own_segment_;
   Time fetch_from_ = never;
   Time next_scan_;
   Time last_answered_;

@@ -1,5 +1,7 @@
 #include "history/local_history.hpp"
 
+#include <set>
+
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -15,14 +17,19 @@ Shortfall LocalHistory::shortfall_from(const std::optional<Flaw>& flaw) const {
 }
 
 void LocalHistory::read(const FetchRoots& request, std::function<void(Roots)> done) {
+  using Reading = std::pair<Stored<std::vector<Digest>>, std::vector<Bytes>>;
   runtime_.run(
       queue_,
-      [&stored = stored_, request]() -> Stored<std::vector<Digest>> {
-        if (!stored.shape().is_valid(request.node)) return tl::unexpected(Flaw{});
-        return stored.roots({request.node, request.root});
+      [&stored = stored_, request] {
+        Reading reading(tl::unexpected(Flaw{}), {});
+        if (stored.shape().is_valid(request.node))
+          reading.first = stored.roots({request.node, request.root}, &reading.second);
+        return reading;
       },
-      [this, query = request.query, done = std::move(done)](Stored<std::vector<Digest>> roots) {
-        done(roots ? Roots{query, std::move(*roots)} : Roots{query, {}, shortfall_from(roots.error())});
+      [this, query = request.query, done = std::move(done)](Reading reading) {
+        auto& [roots, remnants] = reading;
+        done(roots ? Roots{query, std::move(*roots)}
+                   : Roots{query, {}, shortfall_from(roots.error()), std::move(remnants)});
       });
 }
 
@@ -38,13 +45,22 @@ void LocalHistory::read(const FetchChunks& request, std::function<void(Chunks)> 
         // An auditor's slice must come whole, also where chunks are small.
         std::size_t sent =
             count * stored.shape().fan_out() <= limits::entries_per_slice ? run.chunks.size() : 0;
-        for (u64 bytes = 0; sent < run.chunks.size() && bytes < limits::chunks_reply_bytes;)
-          bytes += run.chunks[sent++].size();
+        for (u64 bytes = 0; sent < run.chunks.size() && bytes < limits::chunks_reply_bytes; ++sent) {
+          const auto remnant = std::ranges::find(run.remnants, first + sent, &ChunkRemnant::chunk);
+          bytes += run.chunks[sent].size() + (remnant != run.remnants.end() ? remnant->packed.size() : 0);
+        }
+        // One remnant takes the room of its chunk.
+        std::set<u64> seen;
+        std::erase_if(run.remnants, [&](const ChunkRemnant& one) {
+          return one.chunk >= first + sent || !run.chunks[one.chunk - first].empty() ||
+                 !seen.insert(one.chunk).second;
+        });
         run.chunks.resize(run.flaw && run.flaw->kind == Flaw::Kind::absent ? 0 : sent);
         return run;
       },
       [this, request, done = std::move(done)](StoredHistory::ChunkRun run) {
-        done({request.query, request.first, std::move(run.chunks), shortfall_from(run.flaw)});
+        done({request.query, request.first, std::move(run.chunks), shortfall_from(run.flaw),
+              std::move(run.remnants)});
       });
 }
 

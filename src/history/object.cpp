@@ -1,5 +1,6 @@
 #include "history/object.hpp"
 
+#include <algorithm>
 #include <limits>
 
 #include "history/entries.hpp"
@@ -59,6 +60,67 @@ Fence fence_of(std::span<const IndexRow> block) {
   return {static_cast<u8>(block.front().stream.kind), block.front().stream.owner, block.front().first};
 }
 
+u64 nominal_bytes(TreeShape shape, NodeId node) {
+  return nominal_segment_bytes(shape) * (shape.end_segment(node) - shape.first_segment(node));
+}
+
+// Released formats had only entries of the nominal size, so their objects need no last row.
+std::vector<IndexRow> stored_summary(TreeShape shape, const ObjectContents& contents) {
+  std::vector<IndexRow> rows = summarize(contents.rows);
+  const u64 excess = contents.entry_bytes - nominal_bytes(shape, contents.id.node);
+  if (excess != 0) rows.push_back({.first = excess});
+  return rows;
+}
+
+// Up to `size` bytes, with zeros for bad sectors. It ends where the copy does.
+Bytes read_what_is_left(StoreReader& store, const StoredCopy& copy, u64 offset, u64 size) {
+  constexpr u64 sector_bytes = 512;
+  constexpr u64 max_step = 4 * mib;
+  // A bucket has no sectors, and each failure there takes seconds.
+  std::size_t failures_left = store.overlap_width() > 1 ? 1 : 128;
+  Bytes bytes;
+  for (u64 step = max_step; bytes.size() < size && step > 0 && failures_left > 0;) {
+    const u64 at = offset + bytes.size();
+    const u64 rest_of_sector = sector_bytes - at % sector_bytes;
+    step = std::min(step, size - bytes.size());
+    const auto read = store.read(copy, at, step);
+    if (read) {
+      bytes.insert(bytes.end(), read->begin(), read->end());
+      step = std::min(2 * step, max_step);
+    } else if (is_unreadable(read)) {
+      --failures_left;
+      if (step <= rest_of_sector) bytes.resize(bytes.size() + step);
+      step = step <= rest_of_sector ? sector_bytes : rest_of_sector;
+    } else {
+      size = bytes.size() + step - 1;
+      step /= 2;
+    }
+  }
+  return bytes;
+}
+
+// `starts` are those of all parts within `body`, by a header that may be damaged. So may the mark be with
+// which a part begins, and either stands in for the other.
+std::vector<Bytes> cut_into_chunks(TreeShape shape, const Bytes& body, std::span<const u64> starts) {
+  const std::vector<u64> marks = likely_starts_of_packings(body);
+  std::vector<Bytes> chunks(shape.chunks());
+  u64 start = 0;
+  for (std::size_t chunk = 0; chunk < chunks.size() && start < body.size(); ++chunk) {
+    u64 end = starts[chunk + 1];
+    if (end <= start || !std::ranges::binary_search(marks, end)) {
+      const auto mark = std::ranges::upper_bound(marks, start);
+      if (mark != marks.end() && std::ranges::count(starts.subspan(chunk + 2), *mark) == 0) end = *mark;
+      if (end <= start || (mark != marks.end() && end > *mark)) continue;
+    }
+    if (end - start <= max_packed_chunk_bytes(shape)) {
+      chunks[chunk].assign(body.data() + start, body.data() + std::min<u64>(end, body.size()));
+      chunks[chunk].resize(end - start);
+    }
+    start = end;
+  }
+  return chunks;
+}
+
 }  // namespace
 
 std::optional<ObjectContents> segment_contents(TreeShape shape, SegmentNumber number, ByteView entries,
@@ -115,7 +177,7 @@ Bytes encode_object(TreeShape shape, const ObjectContents& contents) {
     end_part();
   }
   if (blocks > 0) {
-    pack_rows(summarize(contents.rows), object);
+    pack_rows(stored_summary(shape, contents), object);
     end_part();
   }
   for (u64 block = 0; block < blocks; ++block)
@@ -126,11 +188,39 @@ Bytes encode_object(TreeShape shape, const ObjectContents& contents) {
   return object;
 }
 
+u64 max_packed_chunk_bytes(TreeShape shape) {
+  return 2 * shape.fan_out() * max_entry_bytes;
+}
+
+std::optional<Bytes> unpack_chunk(TreeShape shape, ByteView packed) {
+  return unpack_records(packed, shape.fan_out() * max_entry_bytes);
+}
+
 Expected<ObjectReader> ObjectReader::open(StoreReader& store, TreeShape shape, const StoredCopy& copy) {
-  const ObjectId& id = copy.name.id;
-  const auto header = store.read(copy, 0, header_bytes(shape, id));
+  const auto header = store.read(copy, 0, header_bytes(shape, copy.name.id));
   KEELHOLD_TRY(header);
-  codec::Reader reader(*header);
+  return with_header(store, shape, copy, *header);
+}
+
+ObjectRemains ObjectReader::salvage(StoreReader& store, TreeShape shape, const StoredCopy& copy) {
+  Bytes header = read_what_is_left(store, copy, 0, header_bytes(shape, copy.name.id));
+  header.resize(header_bytes(shape, copy.name.id));
+  const ObjectReader object = with_header(store, shape, copy, header);
+  ObjectRemains remains{object.tree_.level(0)};
+  if (copy.name.id.kind != ObjectKind::segment) return remains;
+  std::vector<u64> starts;
+  starts.reserve(object.ends_.size());
+  for (const u64 end : object.ends_) starts.push_back(end - std::min<u64>(end, header.size()));
+  u64 size = shape.chunks() * max_packed_chunk_bytes(shape);
+  if (std::ranges::is_sorted(object.ends_)) size = std::min(size, starts.back());
+  remains.packed_chunks = cut_into_chunks(shape, read_what_is_left(store, copy, header.size(), size), starts);
+  return remains;
+}
+
+ObjectReader ObjectReader::with_header(StoreReader& store, TreeShape shape, const StoredCopy& copy,
+                                       ByteView header) {
+  const ObjectId& id = copy.name.id;
+  codec::Reader reader(header);
   const auto take = [&]<class T>(T value) {
     KEELHOLD_ASSERT(reader.read(value));
     return value;
@@ -140,7 +230,7 @@ Expected<ObjectReader> ObjectReader::open(StoreReader& store, TreeShape shape, c
   object.entry_bytes_ = take(u64{});
   while (object.tree_.size() < shape.children(id.node.level)) object.tree_.append(take(Digest{}));
   object.has_right_roots_ = object.tree_.root() == id.root;
-  object.ends_.push_back(static_cast<u32>(header->size()));
+  object.ends_.push_back(static_cast<u32>(header.size()));
   while (object.ends_.size() <= part_count(shape, id)) object.ends_.push_back(take(u32{}));
   while (object.fences_.size() < block_count(shape, id)) object.fences_.push_back(take(Fence{}).key());
   return object;
@@ -176,7 +266,7 @@ std::vector<Expected<Bytes>> ObjectReader::chunks(u64 first, u64 count) const {
   }
   std::vector<Expected<Bytes>> all;
   for (const Bytes& part : *parts) {
-    auto entries = unpack_records(part, shape_.fan_out() * max_entry_bytes);
+    auto entries = unpack_chunk(shape_, part);
     all.push_back(entries ? Expected<Bytes>(std::move(*entries)) : failure("a chunk is damaged"));
   }
   return all;
@@ -184,7 +274,7 @@ std::vector<Expected<Bytes>> ObjectReader::chunks(u64 first, u64 count) const {
 
 Expected<std::vector<IndexRow>> ObjectReader::rows_in(ByteView part) const {
   const unsigned height = std::min(shape_.height(copy_.name.id.node.level), 32U);
-  auto rows = unpack_rows(part, std::min(max_rows_in_a_part, max_rows_of_an_entry << height));
+  auto rows = unpack_rows(part, std::min(max_rows_in_a_part, max_rows_of_an_entry << height) + 1);
   if (!rows) return failure("its rows are damaged");
   return std::move(*rows);
 }
@@ -194,6 +284,12 @@ Expected<RowSummary> ObjectReader::summary() const {
   if (!has_right_label_ || !has_right_roots_) return failure("its header is damaged");
   auto rows = read_parts(ends_.size() - 2, 1).and_then([&](const auto& parts) { return rows_in(parts[0]); });
   KEELHOLD_TRY(rows);
+  u64 entry_bytes = nominal_bytes(shape_, copy_.name.id.node);
+  if (!rows->empty() && rows->back().count == 0) {
+    entry_bytes += rows->back().first;
+    rows->pop_back();
+  }
+  if (entry_bytes != entry_bytes_) return failure("its header is damaged");
   return RowSummary{std::move(*rows), entry_bytes_};
 }
 
@@ -225,7 +321,7 @@ Expected<> ObjectReader::compare(const ObjectContents& contents) const {
     if (fences_[block] != fence_of(expected).key() || !holds((*parts)[block], expected))
       return failure("its rows are wrong");
   }
-  if (!holds(parts->back(), summarize(contents.rows))) return failure("its summary is wrong");
+  if (!holds(parts->back(), stored_summary(shape_, contents))) return failure("its summary is wrong");
   return {};
 }
 

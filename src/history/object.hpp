@@ -7,10 +7,11 @@
 //            where each part ends (4 bytes each); the first row of each block (13 bytes each)
 //   chunks   n parts, in a segment only
 //   rows     n blocks of sorted rows, all of about one size
-//   summary  the same rows without their children, which makes them few
+//   summary  the same rows without their children, which makes them few. Unless all entries are of
+//            format 1, a last row without numbers says how many more bytes they have
 //
 // Each part is packed by itself, with a checksum. The header needs none: its roots must add up to the root
-// in the object's name, and all else in it can be derived again.
+// in the object's name, its size must be the summary's, and all else in it can be derived again.
 
 #include "base/merkle.hpp"
 #include "history/rows.hpp"
@@ -50,11 +51,23 @@ void derive_rows(ObjectContents& page, std::span<const RowSummary> children);
 
 Bytes encode_object(TreeShape shape, const ObjectContents& contents);
 
+u64 max_packed_chunk_bytes(TreeShape shape);
+// The entries, back to back. Nothing if it is damaged.
+std::optional<Bytes> unpack_chunk(TreeShape shape, ByteView packed);
+
+// What a damaged copy has. Nothing is checked, and zeros stand for what could not be read.
+struct ObjectRemains {
+  std::vector<Digest> roots;
+  std::vector<Bytes> packed_chunks;  // of a segment; each is empty if it was not found
+};
+
 // Reads one copy. All of it is untrusted. A failure is damage, unless it is_unreadable().
 class ObjectReader {
  public:
   // One read. The store outlives the reader.
   static Expected<ObjectReader> open(StoreReader& store, TreeShape shape, const StoredCopy& copy);
+  // Reads around bad sectors, and finds chunks whose place the header has lost. It reads all of a segment.
+  static ObjectRemains salvage(StoreReader& store, TreeShape shape, const StoredCopy& copy);
 
   const StoredCopy& copy() const { return copy_; }
   // Over the children's roots. Null unless they add up to the object's. Its chunks may be intact all the
@@ -74,6 +87,8 @@ class ObjectReader {
   ObjectReader(StoreReader& store, TreeShape shape, StoredCopy copy)
       : store_(&store), shape_(shape), copy_(std::move(copy)) {}
 
+  static ObjectReader with_header(StoreReader& store, TreeShape shape, const StoredCopy& copy,
+                                  ByteView header);
   Expected<std::vector<Bytes>> read_parts(u64 first, u64 count) const;
   Expected<std::vector<IndexRow>> rows_in(ByteView part) const;
   u64 first_block() const { return ends_.size() - 2 - fences_.size(); }

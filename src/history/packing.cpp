@@ -1,6 +1,7 @@
 #include "history/packing.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "storage/compression.hpp"
@@ -65,6 +66,15 @@ std::optional<Bytes> unpack_records(ByteView packed, std::size_t max_bytes) {
   const u8* next = plain.data() + columns_at;
   for_each_in_columns(std::move(records), [&](u8& byte) { byte = *next++; });
   return whole;
+}
+
+std::vector<u64> likely_starts_of_packings(ByteView bytes) {
+  constexpr std::array<u8, 4> magic{0x28, 0xb5, 0x2f, 0xfd};  // of a zstd frame
+  std::vector<u64> starts;
+  for (u64 at = 0; at + magic.size() <= bytes.size(); ++at) {
+    if (std::ranges::equal(bytes.subspan(at, magic.size()), magic)) starts.push_back(at);
+  }
+  return starts;
 }
 
 }  // namespace keelhold

@@ -4,6 +4,7 @@
 // through zstd. Like fields then lie side by side. See journal/write-once-history.md for the rivals.
 
 #include <optional>
+#include <vector>
 
 #include "base/bytes.hpp"
 
@@ -15,5 +16,8 @@ void pack_records(std::span<const ByteView> records, Bytes& out);
 // The records, back to back. Nothing if `packed`, which is untrusted, is damaged or has more than
 // `max_bytes`.
 std::optional<Bytes> unpack_records(ByteView packed, std::size_t max_bytes);
+
+// Where `bytes` has the four with which every packing begins, in rising order.
+std::vector<u64> likely_starts_of_packings(ByteView bytes);
 
 }  // namespace keelhold

@@ -90,10 +90,11 @@ std::shared_ptr<const Cover> RecentFiles::cover() {
   return cover_.snapshot();
 }
 
-void RecentFiles::remove(const std::vector<ObjectId>& objects, SegmentNumber all_below,
-                         SegmentNumber recorded) {
-  if (all_below > recorded && disk_.create(dropped_name(all_below)))
-    std::ignore = disk_.remove(dropped_name(recorded));
+void RecentFiles::record_safe(SegmentNumber below, SegmentNumber recorded) {
+  if (disk_.create(dropped_name(below))) std::ignore = disk_.remove(dropped_name(recorded));
+}
+
+void RecentFiles::remove(const std::vector<ObjectId>& objects, SegmentNumber all_below) {
   cover_.remove({0, all_below});
   // A file that stays, or comes back after a power cut, is found and removed after the next start.
   for (const ObjectId& id : objects) std::ignore = disk_.remove(file_name_of({id}));

@@ -27,8 +27,9 @@ class RecentFiles final : public FileStore {
   // Of the newest segments. Look-ups in older ones wait for the vaults.
   std::shared_ptr<const Cover> cover();
 
-  // Also records `all_below` on the disk, in the name of an empty file. `recorded` is the previous value.
-  void remove(const std::vector<ObjectId>& objects, SegmentNumber all_below, SegmentNumber recorded);
+  // In the name of an empty file. `recorded` is the previous value.
+  void record_safe(SegmentNumber below, SegmentNumber recorded);
+  void remove(const std::vector<ObjectId>& objects, SegmentNumber all_below);
 
  private:
   struct Staged {

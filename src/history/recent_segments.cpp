@@ -88,7 +88,7 @@ void RecentSegments::write(const ObjectId& id) {
 
 void RecentSegments::drop_below(SegmentNumber end, SegmentNumber pages_end) {
   const bool has_older = !present_.take_below(end).empty();
-  if (!has_older && end <= dropped_below_ && pages_end == pages_dropped_below_) return;
+  if (!has_older && pages_end == pages_dropped_below_) return;
   pages_dropped_below_ = pages_end;
   const TreeShape& shape = tree_.shape();
   const auto is_dropped = [&](NodeId node) {
@@ -104,11 +104,14 @@ void RecentSegments::drop_below(SegmentNumber end, SegmentNumber pages_end) {
     levels_.at(id.node.level).expected.erase(id.node.number);
   }
   tree_.forget_pages_if(is_dropped);
+  runtime_.submit(Queue::bulk_write, [&files = files_, dropped, end] { files.remove(dropped, end); }, [] {});
+}
+
+void RecentSegments::record_safe(SegmentNumber below) {
+  if (below <= dropped_below_) return;
+  const SegmentNumber recorded = std::exchange(dropped_below_, below);
   runtime_.submit(
-      Queue::bulk_write,
-      [&files = files_, dropped, end, recorded = dropped_below_] { files.remove(dropped, end, recorded); },
-      [] {});
-  dropped_below_ = std::max(dropped_below_, end);
+      Queue::bulk_write, [&files = files_, below, recorded] { files.record_safe(below, recorded); }, [] {});
 }
 
 void RecentSegments::on_flaw(const Flaw& flaw) {

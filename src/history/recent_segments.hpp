@@ -26,7 +26,7 @@ class RecentSegments {
   // The segments that have a file, in whatever state.
   const NumberSet& present() const { return present_; }
   std::size_t unwritten() const { return unwritten_; }
-  // The highest first argument of drop_below(), in this process or an earlier one on this disk.
+  // The highest argument of record_safe(), in this process or an earlier one on this disk.
   SegmentNumber dropped_below() const { return dropped_below_; }
 
   // Each submits the write to Queue::bulk_write before it returns.
@@ -34,6 +34,9 @@ class RecentSegments {
   void keep(ClosedPage page);
   // Pages go once they end no later than `pages_end`.
   void drop_below(SegmentNumber end, SegmentNumber pages_end);
+  // The mark is recorded whole, although the newest segments stay. A restart must not come to depend on
+  // those.
+  void record_safe(SegmentNumber below);
   // The tree has been replaced, so all files are checked against it again.
   void recheck_all();
 

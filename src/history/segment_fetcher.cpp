@@ -14,6 +14,8 @@ constexpr Duration first_pause = 100ms;
 constexpr Duration max_pause = 2s;
 constexpr std::size_t setbacks_per_pause = 8;
 constexpr std::size_t max_setbacks = 65'536;
+// Of one seat, for one download. A packed segment of the usual size has half as many.
+constexpr u64 max_remnant_bytes = 8 * mib;
 
 }  // namespace
 
@@ -118,15 +120,72 @@ void SegmentFetcher::receive(Source source, const Roots& reply) {
     turn.awaits_reply = false;
     turn.has_lied = !reply.roots.empty();
     turn.is_unsure = reply.shortfall != Shortfall::lacking;
+    for (const Bytes& list : reply.remnants) {
+      if (list.size() == shape_.children(download->node.id.level) * sizeof(Digest)) keep_remnant(*download, 0, list);
+    }
     return;
   }
-  download->roots = reply.roots;
-  // Those who could not give the roots may still have chunks.
-  std::erase_if(download->tried, [&](const auto& one) {
-    return !one.first || download->deniers.contains({one.second.role, one.second.seat});
-  });
-  download->deniers.clear();
+  take_roots(*download, reply.roots);
   ask(*download);
+}
+
+void SegmentFetcher::take_roots(Download& download, std::vector<Digest> roots) {
+  download.roots = std::move(roots);
+  // Those who could not give the roots may still have chunks.
+  std::erase_if(download.tried, [&](const auto& one) {
+    return !one.first || download.deniers.contains({one.second.role, one.second.seat}) ||
+           download.remnant_bytes.contains(one.second.seat);
+  });
+  download.deniers.clear();
+  download.remnants.clear();
+}
+
+void SegmentFetcher::keep_remnant(Download& download, u64 chunk, const Bytes& bytes) const {
+  const Seat seat = download.turn->neighbour.seat;
+  u64& kept = download.remnant_bytes[seat];
+  if (bytes.size() > max_packed_chunk_bytes(shape_) || kept + bytes.size() > max_remnant_bytes) return;
+  std::vector<Remnant>& remnants = download.remnants[chunk];
+  if (std::cmp_greater_equal(std::ranges::count(remnants, seat, &Remnant::seat), Roots::max_remnants)) return;
+  remnants.push_back({seat, bytes});
+  kept += bytes.size();
+}
+
+// A download does not end while it is mended.
+bool SegmentFetcher::begin_mending(Download& download) {
+  auto remnants = std::exchange(download.remnants, {});
+  const auto is_missing = [&](u64 chunk) { return download.roots.empty() || download.chunks[chunk].empty(); };
+  std::erase_if(remnants, [&](const auto& one) { return !is_missing(one.first); });
+  const auto missing = download.roots.empty() ? 1 : std::ranges::count_if(download.chunks, &Bytes::empty);
+  download.is_mending = std::ssize(remnants) == missing;
+  if (!download.is_mending) return false;
+  if (download.roots.empty()) {
+    runtime_.run(
+        Queue::bulk_read,
+        [shape = shape_, node = download.node, lists = std::move(remnants[0])] {
+          return mend_roots(shape, node, lists);
+        },
+        [&download](std::optional<std::vector<Digest>> roots) {
+          download.is_mending = false;
+          if (roots) take_roots(download, std::move(*roots));
+        });
+    return true;
+  }
+  runtime_.run(
+      Queue::bulk_read,
+      [shape = shape_, roots = download.roots, by_chunk = std::move(remnants)] {
+        std::map<u64, Bytes> mended;
+        for (const auto& [chunk, packed] : by_chunk) {
+          auto entries = mend_chunk(shape, roots[chunk], packed);
+          if (!entries) break;
+          mended[chunk] = std::move(*entries);
+        }
+        return mended;
+      },
+      [&download](std::map<u64, Bytes> mended) {
+        download.is_mending = false;
+        for (auto& [chunk, entries] : mended) download.chunks[chunk] = std::move(entries);
+      });
+  return true;
 }
 
 void SegmentFetcher::receive(Source source, const Chunks& reply) {
@@ -140,6 +199,9 @@ void SegmentFetcher::receive(Source source, const Chunks& reply) {
     return;
   }
   turn.next_chunk += reply.chunks.size();
+  for (const auto& [chunk, packed] : reply.remnants) {
+    if (chunk >= reply.first && chunk < turn.next_chunk) keep_remnant(*download, chunk, packed);
+  }
   check_chunks(*download, reply);
   ask(*download);
 }
@@ -235,11 +297,12 @@ Time SegmentFetcher::poll() {
       const bool is_gone = turn->source && neighbours_.find(*turn->source) == nullptr;
       if (!turn->awaits_reply || turn->has_lied || is_gone || now >= turn->deadline) end_turn(download);
     }
-    if (!download.turn && (is_whole(download) || !begin_turn(download))) {
+    const bool is_idle = !download.turn && !download.is_mending;
+    if (is_idle && (is_whole(download) || (!begin_turn(download) && !begin_mending(download)))) {
       ended.push_back(std::move(downloads_.extract(next++).mapped()));
       continue;
     }
-    if (download.turn->checking == 0) wake = std::min(wake, download.turn->deadline);
+    if (download.turn && download.turn->checking == 0) wake = std::min(wake, download.turn->deadline);
     ++next;
   }
   for (Download& download : ended) finish(std::move(download));

@@ -4,12 +4,14 @@
 
 #include "history/local_history.hpp"
 #include "history/neighbours.hpp"
+#include "history/remnants.hpp"
 
 namespace keelhold {
 
 // Gets segments and pages whose roots are known. It asks one source after another for what is still missing,
 // and checks each chunk by itself. So a segment is made whole even if every copy is damaged, as long as each
-// chunk is intact somewhere, and a false chunk has one culprit.
+// chunk is intact somewhere, and a false chunk has one culprit. What nobody has intact is mended from the
+// remnants of all.
 class SegmentFetcher {
  public:
   struct Outcome {
@@ -64,6 +66,10 @@ class SegmentFetcher {
     std::optional<Turn> turn;
     std::map<Source, Neighbour> tried;
     std::set<std::pair<Role, Seat>> deniers;
+    // Of the roots while those are unknown, and then by chunk.
+    std::map<u64, std::vector<Remnant>> remnants;
+    std::map<Seat, u64> remnant_bytes;
+    bool is_mending = false;
   };
 
   struct Setback {
@@ -78,11 +84,15 @@ class SegmentFetcher {
   bool begin_turn(Download& download);
   void ask(Download& download);
   void end_turn(Download& download);
+  // False if there is nothing to try.
+  bool begin_mending(Download& download);
   void finish(Download download);
 
   Download* awaiting(Source source, u64 query);
   void receive(Source source, const Roots& reply);
   void receive(Source source, const Chunks& reply);
+  static void take_roots(Download& download, std::vector<Digest> roots);
+  void keep_remnant(Download& download, u64 chunk, const Bytes& bytes) const;
   void check_chunks(Download& download, const Chunks& reply);
 
   TreeShape shape_;

@@ -8,6 +8,8 @@ namespace {
 
 // For finding the object, or finding that there is none.
 constexpr u64 bytes_charged_per_request = 4 * kib;
+// For listing the children of a page that is not found.
+constexpr u64 bytes_charged_per_listing = 256 * kib;
 
 u64 likely_bytes(TreeShape /*shape*/, const FetchRoots& /*request*/) {
   return 0;
@@ -16,6 +18,14 @@ u64 likely_bytes(TreeShape /*shape*/, const FetchRoots& /*request*/) {
 u64 likely_bytes(TreeShape shape, const FetchChunks& request) {
   return nominal_segment_bytes(shape) / shape.chunks() *
          std::min<u64>(request.count, chunks_per_slice(shape));
+}
+
+bool took_a_listing(const FetchRoots& request, const Roots& reply) {
+  return request.node.level > 0 && reply.roots.empty();
+}
+
+bool took_a_listing(const FetchChunks& /*request*/, const Chunks& /*reply*/) {
+  return false;
 }
 
 }  // namespace
@@ -117,8 +127,9 @@ void SegmentServer::serve(Share& share, const Waiting& waiting, const Fetch& req
   // In advance, or several jobs would start on the same allowance.
   const u64 paid = likely_bytes(shape_, request);
   share.pace.spend(runtime_.now(), price * (bytes_charged_per_request + paid));
-  local_.read(request, [this, &share, peer = waiting.peer, price, paid](auto reply) {
+  local_.read(request, [this, &share, peer = waiting.peer, price, paid, request](auto reply) {
     end_job(share, 0);
+    if (took_a_listing(request, reply)) share.pace.spend(runtime_.now(), bytes_charged_per_listing);
     share.pace.spend(runtime_.now(), price * (std::max<u64>(encoded_size(reply), paid) - paid));
     peers_.send_to(peer, HistoryMessage{std::move(reply)});
   });

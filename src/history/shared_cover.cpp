@@ -1,6 +1,12 @@
 #include "history/shared_cover.hpp"
 
 namespace keelhold {
+namespace {
+
+// 32 MB. Further damaged segments are searched by their own rows, as far as those are intact.
+constexpr u64 max_rows_of_damaged = 1'000'000;
+
+}  // namespace
 
 SharedCover::ByEnd::iterator SharedCover::erase(ByEnd::iterator subtree) {
   rows_ -= subtree->second->summary.rows.size();
@@ -18,9 +24,27 @@ void SharedCover::add(Subtree subtree) {
   if (const auto known = over(id); known && known->id != id) return;
   const std::scoped_lock lock(mutex_);
   erase(SegmentRange{shape_.first_segment(id), shape_.end_segment(id)});
+  damaged_.erase(damaged_.upper_bound(shape_.first_segment(id)),
+                 damaged_.upper_bound(shape_.end_segment(id)));
   rows_ += subtree.summary.rows.size();
   by_end_[shape_.end_segment(id)] = std::make_shared<const Subtree>(std::move(subtree));
   snapshot_ = nullptr;
+}
+
+void SharedCover::add_damaged(Subtree segment) {
+  const NodeId id = segment.node.id;
+  if (over(id)) return;
+  const std::scoped_lock lock(mutex_);
+  u64 rows = segment.summary.rows.size();
+  for (const auto& [end, other] : damaged_) rows += other->summary.rows.size();
+  if (rows > max_rows_of_damaged) segment = {segment.node, {summarize(segment.summary.rows)}};
+  damaged_[shape_.end_segment(id)] = std::make_shared<const Subtree>(std::move(segment));
+  snapshot_ = nullptr;
+}
+
+bool SharedCover::has_damaged(SegmentNumber segment) const {
+  const std::scoped_lock lock(mutex_);
+  return damaged_.contains(segment + 1);
 }
 
 void SharedCover::remove(SegmentRange range) {
@@ -42,7 +66,8 @@ std::optional<TreeNode> SharedCover::over(NodeId node) const {
 
 SegmentNumber SharedCover::end() const {
   const std::scoped_lock lock(mutex_);
-  return by_end_.empty() ? 0 : by_end_.rbegin()->first;
+  return std::max(by_end_.empty() ? 0 : by_end_.rbegin()->first,
+                  damaged_.empty() ? 0 : damaged_.rbegin()->first);
 }
 
 SharedCover::Totals SharedCover::totals(SegmentNumber end) const {
@@ -59,8 +84,10 @@ std::shared_ptr<const Cover> SharedCover::snapshot() const {
   const std::scoped_lock lock(mutex_);
   if (!snapshot_) {
     Cover all;
-    all.reserve(by_end_.size());
+    all.reserve(by_end_.size() + damaged_.size());
     for (const auto& [end, subtree] : by_end_) all.push_back(subtree);
+    for (const auto& [end, subtree] : damaged_) all.push_back(subtree);
+    std::ranges::sort(all, {}, [&](const auto& one) { return shape_.end_segment(one->node.id); });
     snapshot_ = std::make_shared<const Cover>(std::move(all));
   }
   return snapshot_;

@@ -16,6 +16,9 @@ class SharedCover {
 
   // It takes the place of those below it.
   void add(Subtree subtree);
+  // What is intact of a segment that awaits repair. Only end() and snapshot() show it.
+  void add_damaged(Subtree segment);
+  bool has_damaged(SegmentNumber segment) const;
   // Removes all that overlap the range.
   void remove(SegmentRange range);
   // Removes the oldest, until no more than so many rows are left.
@@ -39,6 +42,7 @@ class SharedCover {
   mutable std::mutex mutex_;
   ByEnd by_end_;
   u64 rows_ = 0;
+  ByEnd damaged_;
   mutable std::shared_ptr<const Cover> snapshot_;  // null after a change
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// A store says whose it is, in two objects of which only the names matter. Only an agent writes them.
+// A store says whose it is, in objects of which only the names matter. Only an agent writes them.
 
 #include "history/store.hpp"
 
@@ -15,6 +15,17 @@ inline ObjectName owner_mark(const Digest& cluster, Seat seat) {
 // nothing.
 inline ObjectName filled_mark(const Digest& cluster, Seat seat) {
   return {owner_mark(cluster, seat).id, 1};
+}
+
+// A store that turns out to be an old copy is new again, and no mark can be removed. So it gets the next copy
+// of the owner's mark, and the last one counts.
+inline bool says_filled(const ObjectName& mark) {
+  return mark.copy % 2 == 1;
+}
+
+// An operator has accepted the store, when its segments ended there.
+inline ObjectName accepted_mark(const Digest& cluster, SegmentNumber end) {
+  return {{ObjectKind::owner, {1, end}, cluster}, 0};
 }
 
 }  // namespace keelhold

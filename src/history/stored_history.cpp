@@ -1,6 +1,7 @@
 #include "history/stored_history.hpp"
 
 #include "history/entries.hpp"
+#include "history/remnants.hpp"
 
 namespace keelhold {
 namespace {
@@ -104,22 +105,24 @@ Stored<RowSummary> StoredHistory::summary(const TreeNode& node) {
   });
 }
 
-Stored<std::vector<Digest>> StoredHistory::roots(const TreeNode& node) {
+Stored<std::vector<Digest>> StoredHistory::roots(const TreeNode& node, std::vector<Bytes>* remnants) {
   std::vector<Digest> found;
   const auto take = [&](const ObjectReader& object) {
     return tree_of(object).map([&](const MerkleTree* tree) { found = tree->level(0); });
   };
-  const Stored<> read = try_copies(object_with_rows(node), Order::first_copy_first, take);
-  if (read) return found;
-  if (node.id.level > 0) {
+  Stored<> read = try_copies(object_with_rows(node), Order::first_copy_first, take);
+  if (!read && node.id.level > 0) {
     const Stored<> page = try_copies({ObjectKind::page, node.id, node.root}, Order::first_copy_first, take);
-    if (page) return found;
-    return tl::unexpected(std::ranges::max({read.error(), page.error()}, {}, &Flaw::kind));
+    if (page || page.error().kind > read.error().kind) read = page;
   }
-  if (read.error().kind != Flaw::Kind::damaged) return tl::unexpected(read.error());
-  for (const Bytes& chunk : chunks(node, 0, shape_.chunks()).chunks)
-    found.push_back(root_of_chunk(shape_, chunk).value_or(Digest{}));
-  if (root_over(found) == node.root) return found;
+  if (read) return found;
+  if (node.id.level == 0 && read.error().kind == Flaw::Kind::absent) return tl::unexpected(read.error());
+  std::vector<Bytes> lists = remnants_of_roots(node);
+  std::vector<Remnant> own;
+  own.reserve(lists.size());
+  for (const Bytes& list : lists) own.push_back({.bytes = list});
+  if (auto mended = mend_roots(shape_, node, own)) return std::move(*mended);
+  if (remnants != nullptr) *remnants = std::move(lists);
   return tl::unexpected(read.error());
 }
 
@@ -144,6 +147,8 @@ StoredHistory::ChunkRun StoredHistory::chunks(const TreeNode& segment, u64 first
   };
   if (const Stored<> read = try_copies(object_with_rows(segment), Order::first_copy_first, take); !read)
     run.flaw = read.error();
+  if (run.flaw && run.flaw->kind != Flaw::Kind::absent && std::ranges::any_of(run.chunks, &Bytes::empty))
+    salvage_chunks(segment, first, run);
   return run;
 }
 

@@ -28,6 +28,7 @@ tl::unexpected<Flaw> absent(const ObjectId& id);
 struct Subtree {
   TreeNode node;
   RowSummary summary;
+  bool rows_name_chunks = false;  // see StoredHistory::intact_part_of()
 };
 
 // Subtrees that do not overlap, the oldest first.
@@ -47,6 +48,7 @@ class StoredHistory {
   struct ChunkRun {
     std::vector<Bytes> chunks;  // each is empty if no copy has it
     std::optional<Flaw> flaw;   // of one of those
+    std::vector<ChunkRemnant> remnants;
   };
 
   struct Findings {
@@ -66,12 +68,16 @@ class StoredHistory {
 
   // Of the current copy. Only check() can tell whether the rows are true.
   Stored<RowSummary> summary(const TreeNode& node);
-  // Of its chunks, or its children.
-  Stored<std::vector<Digest>> roots(const TreeNode& node);
+  // Of its chunks, or its children. If no header has them, they are derived from what is below. If that fails
+  // too, `remnants` gets what there is, for mend_roots().
+  Stored<std::vector<Digest>> roots(const TreeNode& node, std::vector<Bytes>* remnants = nullptr);
   // The chunks must exist. Those of a copy whose header is damaged cannot be checked, and are still returned.
   ChunkRun chunks(const TreeNode& segment, u64 first, u64 count);
   // Goes down from `top` to a node below it.
   Stored<TreeNode> descend(TreeNode top, NodeId wanted);
+
+  // Lets look-ups find the intact chunks of a damaged segment, whatever has become of its rows.
+  Subtree intact_part_of(const TreeNode& segment);
 
   Findings seek(const Cover& cover, const ChainFrom& chain);
   Findings seek(const Cover& cover, NumberIn wanted);
@@ -107,6 +113,11 @@ class StoredHistory {
   Stored<> try_copies(const ObjectId& id, Order order,
                       const std::function<Expected<>(const ObjectReader&)>& use);
   Stored<ObjectReader> open_current(const ObjectId& id);
+  std::vector<ObjectRemains> remains_of(const ObjectId& id);
+  // Lists of their roots, by the names in the store. Zeros stand for a child that has no name, or no other.
+  std::vector<std::vector<Digest>> named_children(NodeId page);
+  std::vector<Bytes> remnants_of_roots(const TreeNode& node);
+  void salvage_chunks(const TreeNode& segment, u64 first, ChunkRun& run);
   Stored<OpenChunk> open_chunk(TreeNode top, Order order, const Choice& choose);
   // Each gives nothing if the cover lacks the chunk. They add to the effort and the flaw of `findings`.
   std::optional<OpenChunk> chunk_at(const Cover& cover, Position position, Findings& findings);

@@ -25,10 +25,13 @@ std::optional<StoredHistory::OpenChunk> StoredHistory::chunk_at(const Cover& cov
 
 std::optional<StoredHistory::OpenChunk> StoredHistory::chunk_with(const Cover& cover, Stream stream,
                                                                   u64 number, Findings& findings) {
-  const auto choose = [&](const ObjectReader& object) { return object.child_with(stream, number); };
   const auto is_it = [&](ByteView entry) { return takes_number(entry, stream, number); };
   for (const auto& top : cover) {
-    if (find_row(top->summary.rows, stream, number) == nullptr) continue;
+    const IndexRow* row = find_row(top->summary.rows, stream, number);
+    if (row == nullptr) continue;
+    const auto choose = [&](const ObjectReader& object) {
+      return top->rows_name_chunks ? Expected<u64>(row->child) : object.child_with(stream, number);
+    };
     // False rows show only further down, so the whole search is made again.
     for (const Order order : {Order::first_copy_first, Order::current_copy_first}) {
       if (findings.effort++ == store_.chunks_per_look_up()) return std::nullopt;

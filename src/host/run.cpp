@@ -286,7 +286,9 @@ class Host final : public Machine {
 
   std::optional<StoreReport> store_report() override {
     if (!store_) return std::nullopt;
-    return StoreReport{store_seen_.store ? store_seen_.store->contents : StoreContents::none, store_seen_.trouble};
+    const AdoptedStore store = store_seen_.store.value_or(AdoptedStore{});
+    return StoreReport{
+        .contents = store.contents, .trouble = store_seen_.trouble, .accepted_below = store.accepted_below};
   }
 
   void mark_store_filled(Bay bay) override {

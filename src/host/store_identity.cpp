@@ -18,6 +18,11 @@ namespace fs = std::filesystem;
 constexpr std::size_t max_record_bytes = 16 * kib;
 // A store gains one with each recovery that keeps it.
 constexpr std::size_t max_owners = 1024;
+// A store that lacks only so many of its newest segments has more likely lost a file than gone back in time.
+constexpr SegmentNumber max_segments_lost = 1;
+constexpr u64 max_folders_per_look = 64;
+// The newest segments are stored out of order.
+constexpr SegmentNumber end_of_a_folder = 16;
 
 fs::path resolved(const fs::path& path) {
   std::error_code error;
@@ -65,6 +70,30 @@ Expected<bool> has_a_segment(StoreReader& reader) {
   return found;
 }
 
+// One more than the highest number, or 0 if there is no such object.
+Expected<u64> end_of_all(StoreReader& reader, ObjectKind kind, u8 level,
+                         const std::optional<Digest>& root = {}) {
+  u64 end = 0;
+  KEELHOLD_TRY(reader.list(kind, level, [&](const ObjectId& id) {
+    if (id.root == root.value_or(id.root)) end = std::max(end, id.node.number + 1);
+    return true;
+  }));
+  return end;
+}
+
+// Looks only in the folders from that of `first` on, and gives 0 if it finds none.
+Expected<SegmentNumber> end_of_segments(StoreReader& reader, SegmentNumber first) {
+  SegmentNumber end = 0;
+  const u64 first_folder = first / numbers_per_folder;
+  for (u64 folder = first_folder; folder < first_folder + max_folders_per_look; ++folder) {
+    const auto listed = reader.list_folder(ObjectKind::segment, 0, folder);
+    KEELHOLD_TRY(listed);
+    for (const ObjectId& id : *listed) end = std::max(end, id.node.number + 1);
+    if (std::max(first, end) + end_of_a_folder < (folder + 1) * numbers_per_folder) break;
+  }
+  return end;
+}
+
 }  // namespace
 
 Expected<StorePlace> place_of_store(const fs::path& store) {
@@ -91,18 +120,18 @@ Expected<std::optional<StoreIdentity::Record>> StoreIdentity::load_record() cons
   }
   std::istringstream lines(std::string(bytes->begin(), bytes->end()));
   Record record;
-  lines >> record.store >> record.volume;
+  lines >> record.store >> record.volume >> record.end;
   return record;
 }
 
-Expected<> StoreIdentity::update_record(const std::optional<Record>& known) const {
+Expected<> StoreIdentity::update_record(const std::optional<Record>& known, SegmentNumber end) const {
   const auto volume = mount_point_of(store_);
   KEELHOLD_TRY(volume);
   const bool has_volume = !is_bucket_file(store_) && mount_point_of(home_) != *volume;
-  const Record record{resolved(store_), has_volume ? *volume : fs::path()};
+  const Record record{resolved(store_), has_volume ? *volume : fs::path(), end};
   if (known == record) return {};
   std::ostringstream lines;
-  lines << record.store << '\n' << record.volume << '\n';
+  lines << record.store << '\n' << record.volume << '\n' << record.end << '\n';
   return store_file(record_file(), bytes_of(lines.str()), Readers::everyone);
 }
 
@@ -139,11 +168,21 @@ Expected<AdoptedStore> StoreIdentity::examine(const std::optional<Record>& known
   StoreReader& reader = *open_->reader;
   const auto marks = reader.copies(owner_mark(cluster_, seat_).id);
   KEELHOLD_TRY(marks);
-  bool is_filled = std::ranges::count(*marks, filled_mark(cluster_, seat_), &StoredCopy::name) > 0;
+  const auto accepted = end_of_all(reader, ObjectKind::owner, 1, cluster_);
+  KEELHOLD_TRY(accepted);
+  const auto accepted_below = *accepted > 0 ? std::optional(*accepted - 1) : std::nullopt;
+  const SegmentNumber known_end = std::max(known ? known->end : 0, accepted_below.value_or(0));
+  const SegmentNumber min_end = known_end - std::min(known_end, max_segments_lost);
+  const auto end = end_of_segments(reader, min_end - std::min<SegmentNumber>(min_end, 1));
+  KEELHOLD_TRY(end);
+  const bool was_filled = !marks->empty() && says_filled(marks->back().name);
+  // The store that it stands in for may come back, and hide whatever is put here meanwhile.
+  const bool is_old_copy = was_filled && known && known->end > *end + max_segments_lost;
+  bool is_filled = was_filled && !is_old_copy;
   const Expected<bool> has_segments = is_filled ? true : has_a_segment(reader);
   KEELHOLD_TRY(has_segments);
 
-  Expected<> written;
+  Expected<> written = is_old_copy ? mark(false) : Expected<>{};
   if (marks->empty()) {
     std::set<ObjectId> owners;
     KEELHOLD_TRY(reader.list(ObjectKind::owner, 0, [&](const ObjectId& id) {
@@ -162,16 +201,33 @@ Expected<AdoptedStore> StoreIdentity::examine(const std::optional<Record>& known
     is_filled = *has_segments && !known && !is_own;
     written = write(is_filled ? filled_mark(cluster_, seat_) : owner_mark(cluster_, seat_));
   }
-  if (written && place_of_store(store_) == place_) written = update_record(known);
+  if (written && place_of_store(store_) == place_) written = update_record(known, is_filled ? *end : 0);
   if (written && !is_bucket_file(store_) && ::access(store_.c_str(), W_OK) != 0)
     written = system_failure("cannot write to", store_.native());
   const StoreContents unfilled = *has_segments ? StoreContents::partial : StoreContents::empty;
-  return AdoptedStore{place_, is_filled ? StoreContents::filled : unfilled, marks->empty() && known,
-                      written ? "" : written.error().message};
+  return AdoptedStore{place_, is_filled ? StoreContents::filled : unfilled,
+                      (marks->empty() && known) || is_old_copy, written ? "" : written.error().message,
+                      accepted_below};
 }
 
 Expected<> StoreIdentity::mark_filled() {
-  return write(filled_mark(cluster_, seat_));
+  return mark(true);
+}
+
+// A warden that sees the store filled must see the rest too, or it would replace the vault twice.
+Expected<> StoreIdentity::accept() {
+  const auto end = end_of_all(*open_->reader, ObjectKind::segment, 0);
+  KEELHOLD_TRY(end);
+  KEELHOLD_TRY(write(accepted_mark(cluster_, *end)));
+  return mark(true);
+}
+
+Expected<> StoreIdentity::mark(bool is_filled) {
+  const auto marks = open_->reader->copies(owner_mark(cluster_, seat_).id);
+  KEELHOLD_TRY(marks);
+  ObjectName next = marks->empty() ? owner_mark(cluster_, seat_) : marks->back().name;
+  if (says_filled(next) != is_filled) ++next.copy;
+  return write(next);
 }
 
 Expected<> StoreIdentity::write(const ObjectName& mark) {

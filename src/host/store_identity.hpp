@@ -21,6 +21,7 @@ struct AdoptedStore {
   StoreContents contents = StoreContents::none;
   bool is_replacement = false;  // it had no mark, and this host has used a store before
   std::string trouble;          // why it can only be read
+  std::optional<SegmentNumber> accepted_below;
 };
 
 // For one thread, which must outlast it.
@@ -32,21 +33,25 @@ class StoreIdentity {
   Expected<AdoptedStore> adopt();
   // Of the store that was last adopted.
   Expected<> mark_filled();
+  // The same, on an operator's word. It also gives up what no seat can supply now.
+  Expected<> accept();
 
  private:
   // The contents of `store-in-use`.
   struct Record {
     std::filesystem::path store;
     std::filesystem::path volume;  // its mount point, unless the home has the same
+    SegmentNumber end = 0;         // of the segments that it was seen with, while it counted as filled
 
     bool operator==(const Record&) const = default;
   };
 
   std::filesystem::path record_file() const { return home_ / "store-in-use"; }
   Expected<std::optional<Record>> load_record() const;
-  Expected<> update_record(const std::optional<Record>& known) const;
+  Expected<> update_record(const std::optional<Record>& known, SegmentNumber end) const;
   Expected<> check_present(const std::optional<Record>& known) const;
   Expected<AdoptedStore> examine(const std::optional<Record>& known);
+  Expected<> mark(bool is_filled);
   Expected<> write(const ObjectName& mark);
 
   std::filesystem::path store_;

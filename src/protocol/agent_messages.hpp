@@ -139,6 +139,8 @@ struct StoreReport {
   StoreContents contents = StoreContents::none;
   std::string trouble;             // why it is refused, or cannot be read or written
   bool has_files_in_bays = false;  // which no vault wrote, so they are never wiped
+  // An operator has given up what no seat could supply when the store's segments ended there.
+  std::optional<SegmentNumber> accepted_below;
 };
 
 // Sent on a beat, and at once when anything but a process's routine report changes.

@@ -66,9 +66,13 @@ struct FetchRoots {
 };
 
 struct Roots {
+  static constexpr std::size_t max_remnants = 8;
+
   u64 query = 0;
   std::vector<Digest> roots;  // all or none
   Shortfall shortfall = Shortfall::not_now;
+  // With none: the lists that the sender has, which do not add up. See history/remnants.hpp.
+  std::vector<Bytes> remnants;
 };
 
 struct FetchChunks {
@@ -79,12 +83,19 @@ struct FetchChunks {
   u32 count = 0;
 };
 
+// A damaged chunk, packed as it is stored.
+struct ChunkRemnant {
+  u32 chunk = 0;
+  Bytes packed;
+};
+
 // From `first` on. It stops at limits::entries_per_chunks_reply, or at limits::chunks_reply_bytes.
 struct Chunks {
   u64 query = 0;
   u32 first = 0;
   std::vector<Bytes> chunks;  // each has its entries back to back, or is empty
   Shortfall shortfall = Shortfall::not_now;
+  std::vector<ChunkRemnant> remnants;  // of the empty ones
 };
 
 // The entry at `start`, then up to `count` - 1 older ones of the account's statement.

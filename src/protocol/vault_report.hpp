@@ -7,11 +7,13 @@
 namespace keelhold {
 
 struct VaultDuties {
-  u64 scrub_bytes_per_second = 0;   // of journal; 0 turns the scrub off
-  Duration period{};                // the scrub makes at most one pass in this time
-  std::vector<NodeId> recheck;      // what the seat's last vault had found damaged or lost
-  SegmentNumber counted_below = 0;  // where its census had got to, if that was unfinished
-  bool must_fill_first = false;     // it claims nothing until its store has the whole journal
+  u64 scrub_bytes_per_second = 0;               // of journal; 0 turns the scrub off
+  Duration period{};                            // the scrub makes at most one pass in this time
+  std::vector<NodeId> recheck;                  // what the seat's last vault had found damaged or lost
+  SegmentNumber counted_below = 0;              // where its census had got to, if that was unfinished
+  bool must_fill_first = false;                 // it claims nothing until its store has the whole journal
+  std::optional<SegmentNumber> accepted_below;  // see StoreReport
+  std::optional<SegmentNumber> scrub_from;      // where the last vault's scrub had got to
 };
 
 // What last went wrong with a store, unless the same has worked since.
@@ -49,8 +51,10 @@ struct VaultReport {
   StoreTrouble trouble = StoreTrouble::none;
   Census census = Census::stalled;
   SegmentNumber counted_below = 0;
-  bool has_checkpoint = false;            // of the present checkpoint period
-  std::optional<IpAddress> flooded_from;  // as for a replica
+  bool has_checkpoint = false;              // of the present checkpoint period
+  std::optional<IpAddress> flooded_from;    // as for a replica
+  bool waits_for_lost = false;              // it can claim no later segment until the store is accepted
+  std::optional<SegmentNumber> scrub_from;  // a successor that begins there skips nothing
 };
 
 // For whoever takes a report from a process that may be hostile.

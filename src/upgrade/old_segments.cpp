@@ -1,10 +1,26 @@
 #include "upgrade/old_segments.hpp"
 
+#include <deque>
+
 #include "history/file_store.hpp"
-#include "history/stored_history.hpp"
+#include "history/gathering.hpp"
 #include "vault/shell/directory_store.hpp"
 
 namespace keelhold {
+namespace {
+
+// Each counts as a seat.
+struct AllStores {
+  AllStores(TreeShape shape, const std::vector<std::shared_ptr<StoreReader>>& readers) {
+    for (const auto& reader : readers)
+      at_hand.push_back({static_cast<Seat>(at_hand.size()), &histories.emplace_back(shape, *reader)});
+  }
+
+  std::deque<StoredHistory> histories;
+  std::vector<StoreAtHand> at_hand;
+};
+
+}  // namespace
 
 bool is_store_with_segments(const std::filesystem::path& folder) {
   return std::filesystem::is_directory(folder / name_of(ObjectKind::segment));
@@ -47,9 +63,7 @@ Expected<> OldSegments::append_roots(TreeShape shape, const TreeNode& node, Name
     roots.push_back(node.root);
     return {};
   }
-  for (const auto& store : stores_) {
-    const auto children = StoredHistory(shape, *store).roots(node);
-    if (!children) continue;
+  if (const auto children = gather_roots(node, AllStores(shape, stores_).at_hand)) {
     for (u64 index = 0; index < children->size(); ++index)
       KEELHOLD_TRY(append_roots(shape, {shape.child(node.id, index), (*children)[index]}, names, roots));
     return {};
@@ -74,19 +88,8 @@ Expected<Bytes> OldSegments::read(const Cluster& cluster, SegmentNumber number, 
   for (auto [next, end] = holders_.equal_range(number); next != end; ++next) {
     if (auto entries = format1::read_segment(cluster, *next->second, number, root)) return entries;
   }
-  const TreeShape shape(cluster);
-  std::vector<Bytes> chunks(shape.chunks());
-  for (const auto& store : stores_) {
-    auto found = StoredHistory(shape, *store).chunks({{0, number}, root}, 0, shape.chunks());
-    Bytes entries;
-    for (u64 index = 0; index < shape.chunks(); ++index) {
-      if (!found.chunks[index].empty()) chunks[index] = std::move(found.chunks[index]);
-      entries.insert(entries.end(), chunks[index].begin(), chunks[index].end());
-    }
-    if (entries.size() == shape.segment_entries() * format1::Entry::encoded_bytes &&
-        format1::tree_of(entries).root() == root)
-      return entries;
-  }
+  if (auto entries = gather_entries({{0, number}, root}, AllStores(TreeShape(cluster), stores_).at_hand))
+    return std::move(*entries);
   return failure("no disk or store here has {} intact", format1::segment_name(number));
 }
 

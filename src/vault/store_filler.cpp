@@ -121,6 +121,22 @@ bool StoreFiller::has_page(NodeId page) const {
   return task != tasks_.end() && task->second.has_page;
 }
 
+bool StoreFiller::is_lacking(SegmentNumber segment) const {
+  for (NodeId node{0, segment}; shape_.end_segment(node) <= parts_.tree.sealed();
+       node = shape_.parent(node)) {
+    const auto task = tasks_.find(node);
+    if (task != tasks_.end() && task->second.was_probed && parts_.tree.page(node) == nullptr) return true;
+  }
+  return damaged_.contains({0, segment});
+}
+
+std::optional<NodeId> StoreFiller::lost_over(NodeId node) const {
+  for (; shape_.end_segment(node) <= parts_.tree.sealed(); node = shape_.parent(node)) {
+    if (lost_.contains(node)) return node;
+  }
+  return std::nullopt;
+}
+
 bool StoreFiller::has_damage_within(NodeId node) const {
   return std::ranges::any_of(damaged_, [&](NodeId one) { return shape_.contains(node, one); });
 }
@@ -154,7 +170,7 @@ void StoreFiller::probe(const TreeNode& node) {
   ++probes_;
   parts_.runtime.run(
       Queue::store,
-      [&stored = parts_.stored, node,
+      [&stored = parts_.stored, &cover = parts_.cover, node,
        is_damaged = has_damage_within(node.id) || (node.id.level > 0 && !trusts_indexes_)] {
         Sighting found;
         const auto note = [&](const auto& result) {
@@ -165,7 +181,12 @@ void StoreFiller::probe(const TreeNode& node) {
           if (Stored<RowSummary> summary = stored.summary(node); note(summary))
             return Sighting{std::move(*summary)};
         }
-        if (node.id.level == 0) return found;
+        if (node.id.level == 0) {
+          if ((is_damaged || (found.flaw && found.flaw->kind == Flaw::Kind::damaged)) &&
+              !cover.has_damaged(node.id.number))
+            found.intact_part = stored.intact_part_of(node);
+          return found;
+        }
         found.has_index = is_damaged && stored.summary(node);
         found.has_page = note(stored.check({ObjectKind::page, node.id, node.root}));
         found.children = stored.roots(node).value_or(std::vector<Digest>());
@@ -193,6 +214,8 @@ void StoreFiller::on_probed(const TreeNode& node, Sighting found) {
   }
   if (!found.flaw && !has_damage_within(node.id)) parts_.health.on_read();
   if (found.flaw && damaged_.insert(node.id).second) parts_.runtime.warn("{}", found.flaw->cause);
+  if (found.intact_part && !found.intact_part->summary.rows.empty())
+    parts_.cover.add_damaged(std::move(*found.intact_part));
   if (!found.children.empty()) parts_.tree.learn(node.id, found.children);
   task.was_probed = true;
   task.has_page = found.has_page;

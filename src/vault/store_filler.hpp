@@ -42,6 +42,10 @@ class StoreFiller {
   bool has_surveyed() const { return has_surveyed_; }
   // For a page that is not in the cover: its own object is in the store.
   bool has_page(NodeId page) const;
+  // For a segment that is not in the cover: it has been looked for, and must be fetched.
+  bool is_lacking(SegmentNumber segment) const;
+  // The lost node that is this one, or above it.
+  std::optional<NodeId> lost_over(NodeId node) const;
   const std::set<NodeId>& damaged() const { return damaged_; }
   const std::set<NodeId>& lost() const { return lost_; }
   u64 repaired() const { return repaired_; }
@@ -64,6 +68,7 @@ class StoreFiller {
     bool has_page = false;
     bool has_index = false;
     std::optional<Flaw> flaw;  // other than absence
+    std::optional<Subtree> intact_part;
   };
 
   struct Pass {

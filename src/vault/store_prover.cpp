@@ -16,8 +16,8 @@ constexpr Duration retry_gap = 1s;
 constexpr Duration sample_gap = 3s;
 // A tiny segment costs its files' opening, more than its bytes.
 constexpr u64 min_scrubbed_bytes = 64 * kib;
-// A scrub that falls further behind the clock skips ahead.
-constexpr Duration max_scrub_lag = 30s;
+// A scrub that is behind the clock goes so many times as fast.
+constexpr int catch_up_factor = 2;
 constexpr Duration min_scrub_wake = 5ms;
 
 }  // namespace
@@ -27,7 +27,8 @@ StoreProver::StoreProver(const StoreFiller::Parts& parts, StoreFiller& filler, c
       filler_(filler),
       shape_(parts.cluster),
       duties_(duties),
-      laggards_pace_(laggards_bytes_per_second) {
+      laggards_pace_(laggards_bytes_per_second),
+      last_scrubbed_(duties.scrub_from) {
   for (const NodeId node : duties.recheck) {
     if (suspects_.size() < max_suspects / 2) suspect(node);
   }
@@ -113,6 +114,19 @@ void StoreProver::on_flaw(const Flaw& flaw) {
   filler_.on_damage(flaw);
 }
 
+// No denial proves a loss: a seat that is away, or a disk that is kept, may have the only copy, and would
+// lose it once the mark has passed. So it takes an operator, whose word covers the gaps that the store had
+// then.
+bool StoreProver::is_given_up(NodeId node) const {
+  const auto lost = duties_.accepted_below ? filler_.lost_over(node) : std::nullopt;
+  return lost && parts_.cover.totals(shape_.first_segment(*lost)).segments <=
+                     parts_.cover.totals(*duties_.accepted_below).segments;
+}
+
+bool StoreProver::waits_for_lost(SegmentNumber segment) const {
+  return segment < parts_.tree.sealed() && filler_.lost_over({0, segment}) && !is_given_up({0, segment});
+}
+
 // Replicas' disks are wiped on this word. So it covers the pages too, without which nobody could prove the
 // segment, and rests on the writer's own sync.
 bool StoreProver::confirm_next(SegmentRange range) {
@@ -123,6 +137,7 @@ bool StoreProver::confirm_next(SegmentRange range) {
   std::vector<Target> targets;
   std::vector<NodeId> nodes = closed_by(number);
   nodes.push_back({0, number});
+  std::erase_if(nodes, [&](NodeId node) { return is_given_up(node); });
   for (const NodeId node : nodes) {
     const auto found = target(node.level == 0 ? ObjectKind::segment : ObjectKind::page, node);
     if (!found) return false;
@@ -171,9 +186,10 @@ void StoreProver::sample() {
       });
 }
 
-// The clock picks the place, the same in all seats, so an attacker can skip it in only f of them, and a new
-// vault goes on where the last one stopped. A pass has a slot for each number up to a power of two. With any
-// other length, each new segment would move the place at random.
+// The scrub follows the clock, whose place is the same in all seats, so an attacker can skip it in only f of
+// them. It never jumps: one that is behind catches up, and a new vault goes on where the last one stopped. A
+// pass has a slot for each number up to a power of two. With any other length, each new segment would move
+// the clock's place at random.
 Time StoreProver::scrub() {
   const SegmentNumber sealed = parts_.tree.sealed();
   if (duties_.scrub_bytes_per_second == 0 || sealed == 0 || !filler_.has_surveyed()) return never;
@@ -185,25 +201,34 @@ Time StoreProver::scrub() {
   // The seats take turns within a slot.
   const Time zero(length * parts_.seat / parts_.cluster.seats());
   const auto present = static_cast<u64>((now - zero) / length);
-  if (std::exchange(slot_length_, length) != length || next_slot_ + 1 + max_scrub_lag / length < present)
-    next_slot_ = present;
-  while (next_slot_ <= present && scrubs_ < max_scrubs) {
-    const SegmentNumber number = next_slot_++ % slots;
+  const bool is_in_this_pass = next_slot_ <= present + 1 && next_slot_ + slots >= present;
+  const std::pair pass(length, slots);
+  if (std::exchange(pass_, pass) != pass || !is_in_this_pass)
+    next_slot_ = present - (present - last_scrubbed_.value_or(present)) % slots;
+  while (next_slot_ <= present && scrubbing_.size() < max_scrubs) {
+    const SegmentNumber number = next_slot_ % slots;
     const auto segment = target(ObjectKind::segment, {0, number});
+    // All that is below an index leaves the cover for a moment when damage is found there.
+    if (!segment && number < sealed && !filler_.is_lacking(number)) return never;
+    if (segment && !catch_up_pace_.allows(now))
+      return std::max(catch_up_pace_.free_at(), now + min_scrub_wake);
+    ++next_slot_;
+    last_scrubbed_ = number;
     if (!segment) continue;
+    catch_up_pace_.spend(now, length / catch_up_factor);
     std::vector<Target> targets{*segment};
     for (const NodeId page : closed_by(number)) {
       for (const ObjectKind kind : {ObjectKind::page, ObjectKind::index}) {
         if (const auto found = target(kind, page)) targets.push_back(*found);
       }
     }
-    ++scrubs_;
-    prove(std::move(targets), false, [this](bool is_intact) {
-      --scrubs_;
+    scrubbing_.push_back(number);
+    prove(std::move(targets), false, [this, number](bool is_intact) {
+      scrubbing_.erase(std::ranges::find(scrubbing_, number));
       scrubbed_ += is_intact ? 1 : 0;
     });
   }
-  if (scrubs_ == max_scrubs) return never;
+  if (scrubbing_.size() == max_scrubs) return never;
   return std::max(zero + length * static_cast<Duration::rep>(next_slot_), now + min_scrub_wake);
 }
 

@@ -30,7 +30,12 @@ class StoreProver {
   SegmentRange confirmed_from(SegmentNumber first) const { return {first, confirmed_.next_absent(first)}; }
   // One that the store seems to have is still to be read.
   bool has_suspects() const;
+  // The segment cannot be confirmed, since it is lost, and no operator has given it up.
+  bool waits_for_lost(SegmentNumber segment) const;
   u64 scrubbed() const { return scrubbed_; }
+  std::optional<SegmentNumber> scrub_from() const {
+    return scrubbing_.empty() ? last_scrubbed_ : scrubbing_.front();
+  }
 
  private:
   // An object, and a node at or above it whose root is known.
@@ -50,6 +55,7 @@ class StoreProver {
   std::vector<NodeId> closed_by(SegmentNumber segment) const;
   void prove(std::vector<Target> targets, bool syncs, std::function<void(bool)> done);
 
+  bool is_given_up(NodeId node) const;
   bool confirm_next(SegmentRange range);
   void check_suspect();
   void sample();
@@ -71,9 +77,11 @@ class StoreProver {
   Time next_sample_;
   bool is_sampling_ = false;
 
-  Duration slot_length_{};
+  std::pair<Duration, u64> pass_;  // the length and the number of its slots
   u64 next_slot_ = 0;
-  std::size_t scrubs_ = 0;
+  std::optional<SegmentNumber> last_scrubbed_;  // or passed over
+  std::vector<SegmentNumber> scrubbing_;        // the oldest first
+  Allowance catch_up_pace_{100ms};
   u64 scrubbed_ = 0;
 };
 

@@ -109,9 +109,10 @@ Time Vault::poll() {
 VaultReport Vault::report() const {
   const auto marks = safe_marks();
   const SharedCover::Totals totals = cover_.totals();
+  const SegmentNumber confirmed_below = prover_.confirmed_from(marks ? marks->by_weak_quorum : 0).end;
   return {.serving = filler_.has_surveyed(),
           .sealed = top_.top() ? std::optional(tree_.sealed()) : std::nullopt,
-          .confirmed_below = prover_.confirmed_from(marks ? marks->by_weak_quorum : 0).end,
+          .confirmed_below = confirmed_below,
           .stored = totals.segments,
           .missing = lately_sealed_[0] - cover_.totals(lately_sealed_[0]).segments,
           .bytes = totals.entry_bytes,
@@ -122,7 +123,9 @@ VaultReport Vault::report() const {
           .trouble = health_.trouble(),
           .census = census_.state() == Census::complete && !has_rechecked_ ? Census::under_way : census_.state(),
           .counted_below = census_.counted_below(),
-          .has_checkpoint = checkpoints_.has_checkpoint()};
+          .has_checkpoint = checkpoints_.has_checkpoint(),
+          .waits_for_lost = prover_.waits_for_lost(confirmed_below),
+          .scrub_from = prover_.scrub_from()};
 }
 
 }  // namespace keelhold

@@ -117,8 +117,10 @@ bool VaultKeeper::needs_successor(const Disk& bay, const Health& health) const {
   const VaultReport* report = pool_.vault_report(bay);
   if (report == nullptr || !bay.grant || runtime_.now() < health.started + min_life) return false;
   // An operator has accepted the store as it is.
-  const bool waits_in_vain = bay.grant->vault.must_fill_first && report->census == Census::stalled &&
-                             store_on(bay.place.host).contents == StoreContents::filled;
+  const StoreReport store = store_on(bay.place.host);
+  const bool waits_in_vain = store.contents == StoreContents::filled &&
+                             ((bay.grant->vault.must_fill_first && report->census == Census::stalled) ||
+                              bay.grant->vault.accepted_below < store.accepted_below);
   return waits_in_vain || is_behind(*report);
 }
 
@@ -148,8 +150,20 @@ void VaultKeeper::grant_leases() {
                            .period = settings_.period,
                            .recheck = state_.vault.suspects,
                            .counted_below = is_main && is_counting ? last_report_->counted_below : 0,
-                           .must_fill_first = store_on(bay.place.host).contents != StoreContents::filled}});
+                           .must_fill_first = store_on(bay.place.host).contents != StoreContents::filled,
+                           .accepted_below = store_on(bay.place.host).accepted_below,
+                           .scrub_from = is_main ? scrub_from() : std::nullopt}});
   }
+}
+
+// Grants are saved, so a warden that has just started knows at least where the last vault began.
+std::optional<SegmentNumber> VaultKeeper::scrub_from() const {
+  if (last_report_) return last_report_->scrub_from;
+  std::optional<SegmentNumber> from;
+  for (const Disk& bay : state_.vault.bays) {
+    if (bay.grant && bay.grant->vault.scrub_from) from = bay.grant->vault.scrub_from;
+  }
+  return from;
 }
 
 std::vector<Disk*> VaultKeeper::processes(Store store) const {
@@ -341,8 +355,13 @@ void VaultKeeper::describe_store(const VaultReport& report, WardenStatus& status
   } else if (runtime_.now() < repair_shown_until_) {
     alarm("segment_damaged", "had damage, which is repaired");
   }
-  if (!report.lost.empty())
-    alarm("history_lost", fmt::format("lacks {}, and no seat can make it whole", list_of(report.lost)));
+  if (!report.lost.empty()) {
+    alarm("history_lost",
+          fmt::format("lacks {}, and no seat can make it whole{}", list_of(report.lost),
+                      report.waits_for_lost ? ". No later segment becomes safe: restore it from a backup or a "
+                                              "kept disk, or else run `keelhold store accept`"
+                                            : ""));
+  }
 }
 
 }  // namespace keelhold

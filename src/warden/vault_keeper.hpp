@@ -51,6 +51,7 @@ class VaultKeeper : DisklessKeeper {
   std::optional<Place> first_place(std::size_t from, const std::function<bool(HostId)>& suits) const;
   void note_suspects();
   void grant_leases();
+  std::optional<SegmentNumber> scrub_from() const;
 
   void observe_hosts();
   void describe_store(const VaultReport& report, WardenStatus& status) const;

@@ -101,16 +101,7 @@ def test_empty_directories_in_place_of_all_stores_take_no_only_copy(new_cluster,
     if then == "they-are-given-up":
         for seat in range(4):
             keelhold("store", "accept", "--config", cluster.dir / f"hosts/seat{seat}-vault0/agent.toml")
-        try:
-            wait_until("new segments become safe", lambda: dropped_below(cluster) > sealed)
-        except AssertionError:
-            mark = dropped_below(cluster)
-            is_held = any(cluster.dir.glob(f"hosts/*/disks/*/segment_*_{mark}-*")) or any(
-                stores.copies_of(store_of(cluster, seat), mark) for seat in range(4))
-            is_accepted = not any(says(cluster, seat, "store_incomplete", "store accept") for seat in range(4))
-            if mark < sealed and is_accepted and not is_held:
-                pytest.xfail(f"R715: the safe mark stands at segment {mark}, which went with the old stores")
-            raise
+        wait_until("new segments become safe", lambda: dropped_below(cluster) > sealed)
         return
     cluster.down()
     shutil.rmtree(cluster.dir / "stores")

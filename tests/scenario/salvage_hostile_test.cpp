@@ -166,7 +166,8 @@ TEST_F(HostileSalvages, NoBytesOnASurvivorCrashItOrChangeTheResult) {
     for (const SeatMachines::Room& room : machines(liar).rooms()) {
       for (const std::string& name : room.disk().files.names()) {
         Bytes bytes = *room.disk().files.peek(name);
-        if (stage().random().percent(20)) bytes[stage().random().below(bytes.size())] ^= 0x10;
+        if (!bytes.empty() && stage().random().percent(20))
+          bytes[stage().random().below(bytes.size())] ^= 0x10;
         room.disk().files.put(name, bytes);
       }
     }

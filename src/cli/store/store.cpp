@@ -61,7 +61,7 @@ Expected<> accept(const std::filesystem::path& agent_config, Output& output) {
   KEELHOLD_TRY(cluster);
   StoreIdentity identity(*cluster, *config, std::filesystem::canonical(agent_config).parent_path());
   KEELHOLD_TRY(identity.adopt());
-  KEELHOLD_TRY(identity.mark_filled());
+  KEELHOLD_TRY(identity.accept());
   output.json = {{"store", config->store.string()}};
   output.say("{} now counts as the store of seat {}, whatever it lacks.", config->store.string(),
              config->seat);

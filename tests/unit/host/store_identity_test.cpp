@@ -55,6 +55,38 @@ TEST_F(StoreIdentities, AStoreFromBeforeTheMarksCountsAtOnceButNotInPlaceOfAnoth
   EXPECT_EQ(adopt().value().contents, StoreContents::partial);
 }
 
+TEST_F(StoreIdentities, AnOldCopyIsNewAgainUntilItIsRefilled) {
+  const auto put_segments = [&](SegmentNumber first, SegmentNumber end) {
+    for (; first < end; ++first) put({{ObjectKind::segment, {0, first}, Digest{1}}});
+  };
+  const fs::path copy = scratch.path / "copy";
+  put_segments(253, 255);
+  ASSERT_EQ(adopt().value().contents, StoreContents::filled);
+  fs::copy(config.store, copy, fs::copy_options::recursive);
+  put_segments(255, 257);
+  ASSERT_EQ(adopt().value().contents, StoreContents::filled);
+  fs::remove_all(config.store);
+  fs::rename(copy, config.store);
+  EXPECT_EQ(adopt().value().contents, StoreContents::partial);
+  put_segments(257, 260);
+  StoreIdentity identity(test.cluster(), config, home);
+  EXPECT_EQ(identity.adopt().value().contents, StoreContents::partial) << "new segments prove nothing";
+  ASSERT_TRUE(identity.mark_filled());
+  EXPECT_EQ(adopt().value().contents, StoreContents::filled);
+  fs::remove(config.store / key_of({{ObjectKind::segment, {0, 259}, Digest{1}}}));
+  EXPECT_EQ(adopt().value().contents, StoreContents::filled) << "one lost file is no old copy";
+}
+
+TEST_F(StoreIdentities, AnAcceptedStoreRemembersWhereItsSegmentsEnded) {
+  StoreIdentity identity(test.cluster(), config, home);
+  EXPECT_EQ(identity.adopt().value().accepted_below, std::nullopt);
+  put({{ObjectKind::segment, {0, 700}, Digest{1}}});
+  ASSERT_TRUE(identity.accept());
+  put({{ObjectKind::segment, {0, 701}, Digest{1}}});
+  EXPECT_EQ(adopt().value().contents, StoreContents::filled);
+  EXPECT_EQ(adopt().value().accepted_below, 701U);
+}
+
 TEST_F(StoreIdentities, AnotherSeatsOrClustersStoreIsRefusedAndLeftAlone) {
   for (const ObjectName& mark : {filled_mark(test.cluster().id(), 2), owner_mark(Digest{7}, 1)}) {
     fs::remove_all(config.store);

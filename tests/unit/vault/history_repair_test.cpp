@@ -115,7 +115,7 @@ TEST_F(Repair, OneDiskCannotMakeSegmentsCountAsSafe) {
   }
   grow_to_segments(20);
   scheduler.run_for(1s);
-  RecentFiles(shape, replica_disks[0]).remove({}, 20, 0);
+  RecentFiles(shape, replica_disks[0]).record_safe(20, 0);
   ASSERT_TRUE(replica_disks[0].sync_names());
   start_replica(0);
   scheduler.run_for(3s);

@@ -1,6 +1,5 @@
 // Damage that leaves all that is needed intact somewhere.
 
-#include "fakes/known_bug.hpp"
 #include "unit/vault/history_world.hpp"
 
 namespace keelhold::history_test {
@@ -10,7 +9,7 @@ namespace {
 constexpr u64 size_field = 18;
 constexpr u64 first_root = size_field + sizeof(u64);
 
-// With `true`, the last seat is spared the damage, and the bug does not show.
+// With `true`, the last seat is spared the damage.
 class SurvivingDamage : public HistoryWorld, public testing::WithParamInterface<bool> {
  protected:
   // The replicas have dropped the early segments and pages, and the last page is open.
@@ -51,7 +50,6 @@ TEST_P(SurvivingDamage, APageIsMadeAgainFromItsSegments) {
     damage_root(seat, ObjectKind::index, {1, 1}, seat);
   }
   restart_and_scrub();
-  const KnownBug known("W730", !spares_a_seat());
   expect_repair();
 }
 
@@ -61,7 +59,6 @@ TEST_P(SurvivingDamage, ASegmentHealsIfEachRootAndChunkIsIntactSomewhere) {
     damage_root(seat, ObjectKind::segment, {0, 2}, seat);
   }
   restart_and_scrub();
-  const KnownBug known("W731", !spares_a_seat());
   expect_repair();
 }
 
@@ -69,8 +66,77 @@ TEST_P(SurvivingDamage, AnIntactEntryIsServedBesideALostChunk) {
   for (Seat seat = 0; seat < damaged_seats(); ++seat) damage(stores[seat], 2, 0);
   restart_and_scrub();
   expect_verdict(0, 3 * segment_entries, entries.size());
-  const KnownBug known("W732", !spares_a_seat());
   expect_verdict(0, 3 * segment_entries - 1, entries.size());
+}
+
+TEST_P(SurvivingDamage, AnIntactEntryIsServedFromAFileThatIsCutShortEverywhere) {
+  for (Seat seat = 0; seat < damaged_seats(); ++seat) {
+    const std::string file = fakes::segment_file(stores[seat], 2).value();
+    Bytes bytes = *stores[seat].peek(file);
+    bytes.resize(fakes::chunk_extent(shape, stores[seat], file, 2).value().offset + 5);
+    stores[seat].put(file, bytes);
+  }
+  restart_and_scrub();
+  for (Position offset = 0; offset < 2 * shape.fan_out(); ++offset)
+    expect_verdict(0, 2 * segment_entries + offset, entries.size());
+}
+
+TEST_P(SurvivingDamage, PagesOfAllLevelsAreMadeAgain) {
+  for (Seat seat = 0; seat < damaged_seats(); ++seat) {
+    for (const std::string& file : stores[seat].names()) {
+      const bool is_kept = file.starts_with("segment");
+      ASSERT_TRUE(is_kept || stores[seat].remove(file));
+    }
+    ASSERT_TRUE(stores[seat].sync_names());
+  }
+  restart_and_scrub();
+  EXPECT_TRUE(vault_fills(0, 0s));
+  expect_all_answers(0);
+}
+
+TEST_P(SurvivingDamage, APageIsMadeAgainThoughNoSeatHasAllItsSegments) {
+  for (Seat seat = 0; seat < damaged_seats(); ++seat) {
+    for (const ObjectKind kind : {ObjectKind::page, ObjectKind::index})
+      ASSERT_TRUE(stores[seat].remove(fakes::newest_file(stores[seat], kind, {1, 1}).value()));
+    ASSERT_TRUE(stores[seat].remove(fakes::segment_file(stores[seat], 4 + seat).value()));
+    ASSERT_TRUE(stores[seat].sync_names());
+  }
+  restart_and_scrub();
+  EXPECT_TRUE(vault_fills(0, 0s));
+  expect_whole(stores[0], {0, sealed()});
+}
+
+TEST_P(SurvivingDamage, AChunkThatIsDamagedDifferentlyInEverySeatHealsBesideALiar) {
+  for (Seat seat = 0; seat < damaged_seats(); ++seat) {
+    const std::string file = fakes::segment_file(stores[seat], 2).value();
+    const fakes::FileSpan chunk = fakes::chunk_extent(shape, stores[seat], file, 1).value();
+    stores[seat].flip_bit(file, 8 * (chunk.offset + chunk.size * (seat + 1U) / (seats + 1U)));
+  }
+  start_vaults();
+  vaults[1]->tamper = [&](HistoryMessage& message) {
+    auto* reply = std::get_if<Chunks>(&message);
+    if (reply == nullptr || reply->remnants.empty()) return Duration{};
+    ChunkRemnant lie = reply->remnants[0];
+    for (std::size_t at = 0; at < lie.packed.size(); at += 10) lie.packed[at] ^= 1;
+    reply->remnants.assign(100, lie);
+    return Duration{};
+  };
+  scheduler.run_for(30s);
+  expect_repair();
+  expect_whole(stores[0], {2, 3});
+}
+
+TEST_P(SurvivingDamage, ASegmentHealsThoughItsHeaderIsGoneEverywhere) {
+  for (Seat seat = 0; seat < damaged_seats(); ++seat) {
+    const std::string file = fakes::segment_file(stores[seat], 2).value();
+    const u64 header = fakes::chunk_extent(shape, stores[seat], file, 0).value().offset;
+    damage(stores[seat], 2, seat);
+    Bytes bytes = *stores[seat].peek(file);
+    std::fill_n(bytes.begin(), header, seat % 2 == 0 ? 0 : 0x55);
+    stores[seat].put(file, bytes);
+  }
+  restart_and_scrub();
+  expect_repair();
 }
 
 INSTANTIATE_TEST_SUITE_P(SparingASeat, SurvivingDamage, testing::Bool(), testing::PrintToStringParamName());
@@ -88,7 +154,6 @@ TEST_F(FlippedSize, IsNeitherStoredInAnIndexNorReported) {
     return *stores[seat].peek(fakes::newest_file(stores[seat], ObjectKind::index, {1, 10}).value());
   };
   ASSERT_EQ(index_of(0), index_of(2));
-  const KnownBug known("W733");
   EXPECT_TRUE(index_of(1) == index_of(0));
   EXPECT_EQ(vaults[1]->vault.report().bytes, vaults[0]->vault.report().bytes);
 }
@@ -110,8 +175,27 @@ TEST_F(LaggingScrub, ReachesEverySegmentInTwoPasses) {
     scheduler.run_for(40s);
   }
   ASSERT_GE(vault.report().scrubbed, goal);
-  const KnownBug known("R734");
   EXPECT_GE(vault.report().repaired + vault.report().damaged.size(), count / 4);
+}
+
+TEST_F(LaggingScrub, IsTakenUpByEachSuccessorWhereItWas) {
+  constexpr SegmentNumber count = 64;
+  start_vaults();
+  grow_to_segments(count);
+  for (Seat seat = 0; seat < seats; ++seat) ASSERT_TRUE(vault_fills(seat));
+  scheduler.run_for(1s);
+  for (SegmentNumber number = 0; number < count; number += 4) damage(stores[0], number, 0);
+  // Each runs in the same fifth of the clock's pass.
+  VaultDuties duties = VaultProcess::usual_duties();
+  for (int life = 0; life < 6; ++life) {
+    start_vault(0, duties);
+    scheduler.run_for(duties.period / 5);
+    duties.scrub_from = vaults[0]->vault.report().scrub_from;
+    duties.recheck = vaults[0]->vault.report().damaged;
+    vaults[0].reset();
+    scheduler.run_for(duties.period * 4 / 5);
+  }
+  expect_whole(stores[0], {0, count});
 }
 
 }  // namespace

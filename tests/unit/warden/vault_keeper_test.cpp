@@ -113,6 +113,23 @@ TEST_F(VaultKeeping, ALongCensusIsHandedOnAndBeginsAnewAfterACrash) {
   EXPECT_FALSE(seat->warden->status().history_complete);
 }
 
+TEST_F(VaultKeeping, TheScrubsPlaceIsHandedOnAlsoAfterACrash) {
+  begin();
+  seat->tamper_vault = [](Incarnation /*own*/, VaultReport& report) { report.scrub_from = 3; };
+  seat->run_for(1s);
+  host().kill(vault().place.bay);
+  ASSERT_TRUE(is_replaced_within(2s));
+  EXPECT_EQ(host().processes.at(vault().place.bay).grant.value().vault.scrub_from, 3U);
+}
+
+TEST_F(VaultKeeping, ItIsReplacedBeforeItsTurnWhenItsStoreIsAccepted) {
+  begin();
+  ASSERT_TRUE(is_replaced_within(25s));
+  host().store.accepted_below = 3;
+  ASSERT_TRUE(is_replaced_within(17s));
+  EXPECT_EQ(host().processes.at(vault().place.bay).grant.value().vault.accepted_below, 3U);
+}
+
 TEST_F(VaultKeeping, NoNumberOfCrashesMakesItLeaveItsStore) {
   begin();
   RigHost& home = host();
