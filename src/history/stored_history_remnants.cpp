@@ -62,6 +62,7 @@ std::vector<Bytes> StoredHistory::remnants_of_roots(const TreeNode& node) {
   for (const ObjectRemains& copy : remains_of(object_with_rows(node))) {
     add(copy.roots);
     std::vector<Digest> derived;
+    derived.reserve(copy.packed_chunks.size());
     for (const Bytes& packed : copy.packed_chunks)
       derived.push_back(
           root_of_chunk(shape_, unpack_chunk(shape_, packed).value_or(Bytes())).value_or(Digest{}));
