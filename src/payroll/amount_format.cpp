@@ -67,6 +67,12 @@ std::optional<std::string> AmountFormat::without_groups(std::string_view whole) 
   return groups;
 }
 
+bool AmountFormat::has_decimals(std::string_view text) const {
+  constexpr std::string_view figures = "0123456789";
+  const std::size_t mark = text.find(decimal_mark_, text.find_first_of(figures));
+  return mark != std::string_view::npos && mark < text.find_last_of(figures);
+}
+
 Expected<Amount> AmountFormat::parse(std::string_view text) const {
   constexpr std::size_t max_bytes = 100;
   if (text.size() > max_bytes) return failure("is too long for a number");

@@ -18,6 +18,8 @@ class AmountFormat {
 
   // In minor units. The error completes a sentence that begins with the text.
   Expected<Amount> parse(std::string_view text) const;
+  // It has this format's decimal mark between two digits.
+  bool has_decimals(std::string_view text) const;
 
  private:
   std::optional<std::string> without_groups(std::string_view whole) const;

@@ -90,10 +90,12 @@ std::size_t Payroll::match_by(Project project, const std::set<Bytes>& left_out) 
 }
 
 void Payroll::match() {
-  match_by([](const MakeTransfer& one) {
+  const auto payment = [](const MakeTransfer& one) {
     return std::tie(one.credit, one.amount, one.debit, one.reference, one.details.end_to_end_id,
                     one.details.remittance);
-  });
+  };
+  match_by([&](const MakeTransfer& one) { return std::pair(payment(one), one.details.credit_member); });
+  match_by(payment, declined_);
   reworded_ += match_by([](const MakeTransfer& one) { return std::tie(one.credit, one.amount, one.debit); },
                         declined_);
 }

@@ -153,6 +153,7 @@ class RowReader {
     const std::size_t next = header_.columns.find(amount)->second + 1;
     if (header_.separator != ',' || next >= row_.cells.size() || row_.cells[next].empty())
       return std::nullopt;
+    if (layout_.amounts.has_decimals(cell(amount))) return std::nullopt;
     const std::string& rest = row_.cells[next];
     std::string joined = fmt::format("{},{}", cell(amount), rest);
     const bool is_group = rest.size() <= 3 && parse_whole_number(rest);
@@ -253,7 +254,8 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
     file.ignored_columns.push_back(fmt::format("column {}", column + 1));
   for (const auto& [number, joined] : split_amounts) {
     // The cuts themselves may have filled every short row. Then only the next cell's decimals give one away.
-    if (!has_spare_cell && joined.find('.') == std::string::npos) continue;
+    const bool has_decimals = layout.amounts.has_decimals(joined) && layout.amounts.parse(joined);
+    if (!has_spare_cell && !has_decimals) continue;
     file.bad_rows.push_back(
         {number,
          fmt::format(

@@ -87,6 +87,21 @@ TEST(Payroll, RunsThatRaceAndDiePayEachRowOnce) {
   }
 }
 
+TEST(Payroll, ARowThatNamesAnotherMemberIsNotTakenForThePaidOne) {
+  std::vector rows{row(1, 5), row(1, 5)};
+  rows[0].transfer.details.credit_member = 2;
+  rows[1].transfer.details.credit_member = 1;
+  Chain chain;
+  chain.execute(0, {rows[0].transfer}, Verdict::wrong_member);
+  chain.execute(1, {rows[1].transfer});
+  for (const auto member : {std::optional<MemberId>(1), std::optional<MemberId>()}) {
+    rows[1].transfer.details.credit_member = member;
+    Payroll again(rows);
+    chain.catch_up(again);
+    EXPECT_EQ(again.begin_batch(), std::vector<CallOperation>{rows[0].transfer});
+  }
+}
+
 TEST(Payroll, AChangeToAPaidRowPaysNothingAgain) {
   Chain chain;
   chain.run({row(1, 5, "007"), row(2, 6)});

@@ -5,9 +5,9 @@
 namespace keelhold {
 namespace {
 
-PayrollFile typed(std::string_view text) {
+PayrollFile typed(std::string_view text, const std::string& format = "1,234.56") {
   PayrollLayout layout{.debit = 0};
-  layout.amounts = AmountFormat::like("1,234.56").value();
+  layout.amounts = AmountFormat::like(format).value();
   return read_payroll(text, layout).value();
 }
 
@@ -26,6 +26,17 @@ TEST(TypedRows, AnAmountIsNotCutAtItsComma) {
 TEST(TypedRows, NorIfTheCutsFillEveryRow) {
   EXPECT_EQ(typed("name,credit,amount,note\nA,1,4,250.75\nB,2,3,100.00\n").bad_rows.size(), 2U);
   EXPECT_TRUE(typed("name,credit,amount,tax\nA,1,4.00,250.75\n").bad_rows.empty());
+}
+
+TEST(TypedRows, NorAtADecimalComma) {
+  EXPECT_EQ(typed("credit,amount,remittance\n1,3100,50\n2,2.900,75\n", "1.234,56").bad_rows.size(), 2U);
+  EXPECT_TRUE(
+      typed("credit,amount,remittance\n1,\"3100,00\",50\n2,2.900,May\n", "1.234,56").bad_rows.empty());
+}
+
+TEST(TypedRows, AnAmountWithItsDecimalsIsWhole) {
+  EXPECT_TRUE(typed("credit,amount,credit_member\n1,\"3,100.00\",1\n").bad_rows.empty());
+  EXPECT_TRUE(typed("credit,amount,credit_member,\n1,900.00,1\n").bad_rows.empty());
 }
 
 TEST(TypedRows, DittoMarksSwallowNoShortRow) {
