@@ -22,6 +22,9 @@ constexpr u32 tries_out_of_turn = 4;
 constexpr Duration overtaken_retry_gap = 4s;
 // Honest replicas send short pages too.
 constexpr Duration dripping_time_min = 300ms;
+// Parts that come at this pace, about 0.5 Mbit/s, do not make a query overdue. A search's copies would choke
+// such a link.
+constexpr Duration slow_link_per_entry = 8ms;
 constexpr Duration detour_time = 10min;
 
 bool waits_for_news(const Query& query) {
@@ -29,12 +32,32 @@ bool waits_for_news(const Query& query) {
   return read != nullptr && read->page.waits;
 }
 
+u64 entries_in(const Query::Question& question) {
+  if (const auto* walk = std::get_if<WalkAccount>(&question)) return walk->count;
+  const auto* read = std::get_if<ReadPage>(&question);
+  return read != nullptr && !read->page.waits ? read->page.count : 0;
+}
+
+u64 entries_in(const FromDoor& reply) {
+  if (const auto* walked = std::get_if<Entries>(&reply)) return walked->entries.size();
+  const auto* read = std::get_if<PageReply>(&reply);
+  return read != nullptr ? read->page.entries.size() : 0;
+}
+
+Query::Question first_part(Query::Question question, u64 entries) {
+  const auto count = static_cast<u16>(std::min(entries, entries_in(question)));
+  if (auto* walk = std::get_if<WalkAccount>(&question)) walk->count = count;
+  if (auto* read = std::get_if<ReadPage>(&question)) read->page.count = count;
+  return question;
+}
+
 }  // namespace
 
 u64 Queries::ask(Query query) {
   const u64 number = ++last_number_ + (query.is_urgent ? 0 : first_ordinary_number);
   std::visit([&](auto& question) { question.query = number; }, query.question);
-  asking_.emplace(number, Asking{std::move(query), runtime_.now()});
+  const bool is_long = entries_in(query.question) > 2 * PagePace::min_part;
+  asking_.emplace(number, Asking{.query = std::move(query), .asked = runtime_.now(), .is_long = is_long});
   return number;
 }
 
@@ -60,6 +83,7 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
     pool_.favour_visited();
   }
   if (finding == Query::Finding::answered || finding == Query::Finding::in_part) {
+    if (asking.is_long) time_part(door, entries_in(reply), asking);
     if (finding == Query::Finding::in_part) {
       on_short_page(door, is_awaited, asking);
     } else {
@@ -69,7 +93,8 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
     if (was_stuck) retry_at_once();
     return;
   }
-  if (is_awaited) on_failed(asking);
+  const bool is_late_copy = asking.is_long && finding == Query::Finding::not_here && entries_in(reply) > 0;
+  if (is_awaited && !is_late_copy) on_failed(asking);
   // A door cannot check a reply. The lie may be its replica's, and a visit must wait for the other sources.
   if (finding == Query::Finding::lie && !source && !is_visited) pool_.dismiss(door);
 }
@@ -93,6 +118,17 @@ void Queries::adapt_retry_gap(const Asking& answered) {
   } else if (answered.failures >= std::max<std::size_t>(pool_.routes().size(), 2)) {
     slow_down(2 * (now - answered.first_sent));
   }
+}
+
+// The next part after a slow one goes to another door, so that a hostile one cannot set the pace.
+void Queries::time_part(DoorId door, u64 entries, Asking& asking) {
+  if (asking.part_asked == never) return;
+  const Duration taken = runtime_.now() - std::exchange(asking.part_asked, never);
+  pace_.on_part(entries, taken);
+  if (entries >= PagePace::min_part)
+    asking.first_sent =
+        std::min(runtime_.now(), asking.first_sent + slow_link_per_entry * static_cast<int>(entries));
+  if (taken > PagePace::quick && asking.silences == 0) last_to_fail_ = door;
 }
 
 void Queries::on_short_page(DoorId door, bool is_awaited, Asking& asking) {
@@ -200,9 +236,13 @@ void Queries::send(Asking& asking) {
   asking.door = tries_visited ? *visited : door_after(last_to_fail_);
   asking.last_sent = runtime_.now();
   asking.first_sent = std::min(asking.first_sent, asking.last_sent);
+  asking.part_asked = std::min(asking.part_asked, asking.last_sent);
   Duration timeout = std::min(pool_.timeout(), longest_first_timeout);
   if (const auto* read = std::get_if<ReadPage>(&asking.query.question))
     timeout += time_per_page_entry * read->page.count;
+  if (asking.is_long && pace_.part() < entries_in(asking.query.question))
+    timeout = std::max(timeout, 2 * PagePace::quick);
+  if (asking.is_long) timeout = std::clamp(pace_.timeout(), timeout, longest_timeout);
   const auto rounds = static_cast<u32>(asking.silences / pool_.routes().size());
   asking.next_try = runtime_.now() + doubled(timeout, rounds, longest_timeout);
   const bool takes_detour = runtime_.now() < detour_.until &&
@@ -213,12 +253,15 @@ void Queries::send(Asking& asking) {
 }
 
 void Queries::send(const Asking& asking, DoorId door, std::optional<Seat> source) {
+  // The answer to the last try may still be on its way, and a whole copy would only slow it down.
+  const u64 part = asking.silences > 0 || asking.door != door || asking.source != source ? PagePace::min_part
+                                                                                         : pace_.part();
   std::visit(
       [&](auto question) {
         question.query = with_source(question.query, source);
         pool_.send(door, question);
       },
-      asking.query.question);
+      asking.is_long ? first_part(asking.query.question, part) : asking.query.question);
 }
 
 bool Queries::tend(Asking& asking) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/core/connection_pool.hpp"
+#include "client/core/page_pace.hpp"
 
 namespace keelhold {
 
@@ -52,6 +53,8 @@ class Queries {
     u32 silences = 0;  // among those
     Time first_sent = never;
     Time last_sent;
+    bool is_long = false;     // so it is asked for in parts
+    Time part_asked = never;  // first, since the last part came
     u64 visit = 0;  // the last whose door was given it
   };
 
@@ -68,6 +71,7 @@ class Queries {
   void retry_overtaken(u64 first_in_line, WakeTime& wake);
   void for_each_tried(const std::function<void(Asking&)>& act);
   void adapt_retry_gap(const Asking& answered);
+  void time_part(DoorId door, u64 entries, Asking& asking);
   void on_short_page(DoorId door, bool is_awaited, Asking& asking);
   DoorId door_after(std::optional<DoorId> door) const;
   void send(Asking& asking);
@@ -86,6 +90,7 @@ class Queries {
   std::optional<DoorId> last_to_fail_;
   std::optional<DoorId> last_without_news_;  // the same, for queries that wait
   Detour detour_;
+  PagePace pace_;
   Time last_turn_;
   Duration retry_gap_{};  // the least between two tries of a query
   Time retry_gap_until_;

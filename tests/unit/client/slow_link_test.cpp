@@ -1,6 +1,5 @@
 // A gateway at a branch, where all that the doors send shares one slow link.
 
-#include "fakes/known_bug.hpp"
 #include "unit/client/gateway_fixture.hpp"
 
 namespace keelhold::fakes {
@@ -41,7 +40,6 @@ TEST_F(SlowLink, AStatementArrivesInTwiceTheTimeThatItsBytesNeed) {
   ASSERT_TRUE(read(0, lines));
   time_per_byte = 8us;  // 1 Mbit/s
   const bool has_arrived = read(0, lines, 2 * carried_bytes * time_per_byte).has_value();
-  const KnownBug known("G735");
   EXPECT_TRUE(has_arrived);
 }
 
