@@ -929,7 +929,6 @@ components:
             - urn:keelhold:problem:wrong-media-type        # 415
             - urn:keelhold:problem:wrong-host              # 421
             - urn:keelhold:problem:wrong-gateway           # 421
-            - urn:keelhold:problem:reused-number           # 409
             - urn:keelhold:problem:bad-field               # 422
             - urn:keelhold:problem:idempotency-key-reused  # 422
             - urn:keelhold:problem:unavailable             # 503

@@ -9,4 +9,6 @@
 **Fix.** In a cluster that a recovery has founded, the first book leaps when it is admitted. Its entry makes all later ones leap. That also happens after a complete recovery of a ledger with no book, where it is needless and harmless.
 Setting the mark without an entry was shorter, but the state would no longer follow from the journal alone.
 
-**Tests.** `FirstBooks.*`. Mutant `recover-first-book-reuses-lost-ids`.
+**Since then** [a `recovery` entry](w646-lost-account-numbers-are-given-out-again.md) notes the loss even if there is no book, so this special case is gone.
+
+**Tests.** `FirstBooks.*`. Mutant `ledger-new-book-reuses-lost-ids`.

@@ -9,13 +9,14 @@
 **Fix.** A stop writes an entry for every gateway that has the key. The commands refuse to admit a key that another gateway had, if that one was ever stopped.
 A stop that is proposed while one is in force names that one's position, and takes its place. A replay names a position that has passed, and does nothing. Suspensions work alike.
 
-**Rejected.** Having the ledger call such an admission `invalid`: an auditor does not know the first gateways' keys, and could not check the verdict. Letting the clerk renew a stop: one key could then spoil every resumption.
+That left an admission of the key under a new number that was sent before the stop, and executed after it. So the ledger remembers each stopped key, and an admission must name a stop that is no older than its key's.
+At first this seemed impossible to audit, since an auditor does not know the first gateways' keys. A stop's entry now shows the key.
+
+It also shows which stop it renews, and which gateway the command named. Without those, `audit`, the checker and the ledger's invariants had to accept any repeated stop. They now refuse a replay, a stop that is cut short, and one that spares a gateway with the same key.
+
+**Rejected.** Letting the clerk renew a stop: one key could then spoil every resumption.
 
 **Cost.** A repeated `revoke-gateway` or `suspend-member` writes an entry, though it still says `already`. After a false alarm, gateways that shared a key need new ones.
 
-**What remains.** An admission of the key under a new number that was sent before the stop, and executes after it, is not refused. It needs a stop of its own.
-
 **Tests.** Two new `LedgerCases`, which the audit and the checker replay, and `test_stop_orders.py`. Mutants `stop-spares-the-same-key` and `stop-is-never-renewed`.
-`LateAdmissions.DoNotBringAStoppedKeyBackUnderANewNumber` shows what remains, and is expected to fail.
-
-**A check that got weaker.** An entry does not show whether a stop renews one or replays it. So `audit`, `keelhold-check` and the ledger's invariants now accept any repeated stop, as a model testing this fix pointed out. They have no replacement as strict yet.
+`LateAdmissions.*`, `RepeatedStops.*`, and the mutant `stopped-key-is-admitted`.

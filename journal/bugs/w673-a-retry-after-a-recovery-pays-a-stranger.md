@@ -15,4 +15,6 @@ A payment to such an account also passes with `credit_member`, since `pay-file` 
 
 **What remains.** A new key with a number from before the loss is believed. So is a retry with `credit_member`, if the same member gave the number to another customer.
 
-**Tests.** `ReusedNumbers.*`.
+**Since then** the numbers [do leap](w646-lost-account-numbers-are-given-out-again.md), which ends what remained. This guard and its cost are gone.
+
+**Tests.** `LostNumbers.*`.

@@ -120,7 +120,8 @@ Expected<std::vector<MemberTotals>> OperatorDesk::read_totals(const WindowReport
   const u64 width = slice_entries(cluster_);
   std::vector<MemberTotals> members;
   std::vector<Entry> slice;
-  for (Position position = closed.first_entry; members.size() < closed.members; ++position) {
+  const u64 first = cluster_.positions().index_of(closed.first_entry).value_or(header.journal_size);
+  for (Position position = first; members.size() < closed.members; ++position) {
     if (position >= header.journal_size) return failure("the window's totals are beyond the journal's end");
     if (slice.empty() || position % width == 0) {
       auto entries = read_slice(position / width * width, header);
@@ -207,7 +208,8 @@ OrderOutcome OperatorDesk::execute(const NumberedRequest& request, const Check& 
     if (!checked && has_timed_out_) return Unknown{false, checked.error().message};
     if (!checked) return Refused{checked.error()};
   }
-  const auto answer = submit(request);
+  auto answer = submit(request);
+  while (answer && result_in(*answer).disposition == Disposition::deferred) answer = submit(request);
   if (!answer) return Unknown{true, answer.error().message};
   const OperatorResult& result = result_in(*answer);
   if (result.disposition == Disposition::executed) return Executed{result};
@@ -248,9 +250,10 @@ Expected<OrderOutcome> OperatorDesk::look_up(const NumberedCommand& command, con
       if (serial_of(entry) != command.serial) continue;
       if (!records(entry, command)) return order_outcome::SerialTaken{};
       const bool opened = entry.type() == EntryType::opening && entry.verdict == Verdict::ok;
-      order_outcome::Executed executed{
-          {.verdict = entry.verdict, .position = position, .first_account = opened ? entry.credit : 0},
-          entry.time};
+      order_outcome::Executed executed{{.verdict = entry.verdict,
+                                        .position = cluster_.positions().number_of(position),
+                                        .first_account = opened ? entry.credit : 0},
+                                       entry.time};
       if (sets_member_status(entry) && last_status.at(entry.first_member).type() == EntryType::suspension)
         executed.undone_by = last_status.at(entry.first_member);
       if (gateway && !records(last_set.at(*gateway), command)) executed.undone_by = last_set.at(*gateway);

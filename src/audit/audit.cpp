@@ -10,7 +10,7 @@ namespace keelhold {
 namespace {
 
 // Change it with what is saved.
-constexpr std::string_view progress_domain = "keelhold/audit-progress/1";
+constexpr std::string_view progress_domain = "keelhold/audit-progress/2";
 // How many live balances may be waiting for the replay to reach their positions.
 constexpr u64 accounts_per_round = 256 * 1024;
 constexpr std::size_t lookahead = 8;
@@ -81,17 +81,19 @@ class Auditor {
   // The replay stands still while a round of balances is read, so no read is ever behind it.
   Expected<AuditReport> run() {
     KEELHOLD_TRY(catch_up());
-    for (AccountId first = 0; first < replay_.state().accounts.size();) {
-      const AccountId end = std::min<u64>(first + accounts_per_round, replay_.state().accounts.size());
+    for (u64 first = 0; first < replay_.state().accounts.size();) {
+      const u64 end = std::min<u64>(first + accounts_per_round, replay_.state().accounts.size());
       KEELHOLD_TRY(read_live(first, end));
       KEELHOLD_TRY(catch_up());
       first = end;
     }
-    if (replay_.position() < cluster_.first_entries())
+    if (replay_.entries() < cluster_.first_entries())
       return failure("the journal lacks some of the {} entries that the genesis file gives it",
                      cluster_.first_entries());
     KEELHOLD_TRY(replay_.check_end());
     const replay::State& state = replay_.state();
+    if (state.positions != cluster_.positions())
+      return failure("the journal's positions do not leap as the genesis file says");
     AuditReport report{
         header_,     state.totals,   state.money,        state.accounts.size(),   compared_,
         resumed_at_, resumed_after_, state.keys.repeats, state.keys.first_repeat, state.open_window};
@@ -112,14 +114,14 @@ class Auditor {
     const auto header = source_.newest_header();
     KEELHOLD_TRY(header);
     header_ = *header;
-    if (header_.journal_size > replay_.position()) {
+    if (header_.journal_size > replay_.entries()) {
       KEELHOLD_TRY(source_.read_journal(slice_roots_.count * slice_entries_, header_,
                                         [this](const HashedSlice& slice) { return replay(slice); }));
     }
     KEELHOLD_TRY(compare_due_reads());
-    if (replay_.position() != header_.journal_size || root() != header_.journal_root) {
+    if (replay_.entries() != header_.journal_size || root() != header_.journal_root) {
       return failure("the journal's {} entries do not hash to the root attested at height {}{}",
-                     replay_.position(), header_.height, other_cause_);
+                     replay_.entries(), header_.height, other_cause_);
     }
     if (!reads_.empty()) return failure("the cluster read an account past the end of its journal");
     return {};
@@ -136,7 +138,7 @@ class Auditor {
     }
     const std::vector<ByteView> entries = split_entries(slice.entries);
     KEELHOLD_TRY(check_recovered_root(entries));
-    KEELHOLD_TRY(replay_entries(std::span(entries).subspan(replay_.position() % slice_entries_)));
+    KEELHOLD_TRY(replay_entries(std::span(entries).subspan(replay_.entries() % slice_entries_)));
     if (entries.size() == slice_entries_) {
       slice_roots_.append(slice.root);
       open_slice_.clear();
@@ -181,7 +183,7 @@ class Auditor {
     return replay_.state().totals.operator_orders + replay_.state().totals.stop_orders;
   }
 
-  Expected<> read_live(AccountId first, AccountId end) {
+  Expected<> read_live(u64 first, u64 end) {
     std::vector<AuditSource::Reads> orders = plan_reads(first, end);
     auto results = source_.read_accounts(orders);
     while (!results) {
@@ -199,14 +201,15 @@ class Auditor {
     return {};
   }
 
-  std::vector<AuditSource::Reads> plan_reads(AccountId first, AccountId end) {
+  std::vector<AuditSource::Reads> plan_reads(u64 first, u64 end) {
     std::map<InstitutionId, AuditSource::Reads> filling;
     for (auto gateway = static_cast<GatewayId>(replay_.state().gateways.size()); gateway-- > 0;) {
       const InstitutionId institution = replay_.state().gateways[gateway].member;
       if (!filling.contains(institution) && can_read_as(gateway)) filling[institution].gateway = gateway;
     }
     std::vector<AuditSource::Reads> orders;
-    for (AccountId account = first; account < end; ++account) {
+    for (u64 index = first; index < end; ++index) {
+      const AccountId account = replay_.state().accounts.numbers.number_of(index);
       const auto found = filling.find(replay_.state().accounts[account].member);
       if (found == filling.end()) continue;
       AuditSource::Reads& order = found->second;

@@ -124,11 +124,11 @@ class Operation {
 
   Expected<> operator()(tail::Opening& opening) {
     opening.member = caller_.id;
-    right_.amount = given_.amount;
+    right_.amount = static_cast<u32>(given_.amount);  // no call can name a larger count
     right_.reference = given_.reference;
     if (!decide(judge_opening(right_.amount))) return {};
-    right_.credit = state_.accounts.size();
-    state_.accounts.insert(state_.accounts.end(), right_.amount, {.member = caller_.id});
+    right_.credit = state_.accounts.next();
+    state_.accounts.open(right_.amount, caller_.id);
     caller_.accounts_opened += right_.amount;
     return {};
   }
@@ -177,7 +177,7 @@ class Operation {
   bool owns(AccountId account) const { return state_.accounts[account].member == caller_.id; }
 
   bool is_valid_payment() const {
-    return std::max(right_.debit, right_.credit) < state_.accounts.size() && right_.amount > 0 &&
+    return state_.accounts.has(right_.debit) && state_.accounts.has(right_.credit) && right_.amount > 0 &&
            right_.debit != right_.credit;
   }
 
@@ -208,8 +208,7 @@ class Operation {
 
   std::optional<Hold> open_hold(Position position) const {
     const auto hold = state_.holds.find(position);
-    const bool is_open =
-        hold && !state_.is_due(*hold, right_.time) && (owns(hold->debit) || owns(hold->credit));
+    const bool is_open = hold && (owns(hold->debit) || owns(hold->credit));
     return is_open ? hold : std::nullopt;
   }
 
@@ -253,7 +252,7 @@ class Operation {
   }
 
   Verdict judge_state(AccountId account, AccountState state) const {
-    if (account >= state_.accounts.size()) return Verdict::invalid;
+    if (!state_.accounts.has(account)) return Verdict::invalid;
     if (!owns(account)) return Verdict::forbidden;
     return state == AccountState::closed && state_.accounts[account].balance > 0 ? Verdict::not_empty
                                                                                  : Verdict::ok;
@@ -316,8 +315,8 @@ Expected<> follow_call(State& state, const Entry& given, Entry& right) {
 }
 
 Expected<> follow_expiry(State& state, Entry& right) {
-  const auto hold = state.holds.first_from({0, Time::min()});
-  if (!hold || !state.is_due(*hold, right.time)) return failure("no hold is due");
+  const auto hold = state.due_hold(right.time);
+  if (!hold) return failure("no hold is due");
   right.tail = tail::Expiry{hold->position};
   right.first_member = state.accounts[hold->debit].member;
   end_hold(state, *hold, right);

@@ -10,18 +10,19 @@ class Command {
 
   Expected<> operator()(tail::Opening& opening) {
     copy_amount();
+    right_.amount = static_cast<u32>(given_.amount);  // no order can name a larger count
     const u64 room = std::min<u64>(limits::accounts_per_order, limits::accounts - state_.accounts.size());
     if (!number(state_.has_member(opening.member) && right_.amount > 0 && right_.amount <= room)) return {};
     right_.first_member = opening.member;
-    right_.credit = state_.accounts.size();
-    state_.accounts.insert(state_.accounts.end(), right_.amount, {.member = opening.member});
+    right_.credit = state_.accounts.next();
+    state_.accounts.open(right_.amount, opening.member);
     return {};
   }
 
   Expected<> operator()(tail::Funding& /*funding*/) {
     copy_amount();
     const AccountId account = right_.credit = given_.credit;
-    if (!number(account < state_.accounts.size() && state_.accounts[account].state != AccountState::closed &&
+    if (!number(state_.accounts.has(account) && state_.accounts[account].state != AccountState::closed &&
                 right_.amount > 0 && right_.amount <= limits::money - state_.money))
       return {};
     right_.first_member = state_.accounts[account].member;
@@ -36,7 +37,7 @@ class Command {
   Expected<> operator()(tail::Defunding& /*defunding*/) {
     copy_amount();
     const AccountId account = right_.debit = given_.debit;
-    if (!number(account < state_.accounts.size() && right_.amount > 0 &&
+    if (!number(state_.accounts.has(account) && right_.amount > 0 &&
                 right_.amount <= state_.accounts[account].available()))
       return {};
     right_.first_member = state_.accounts[account].member;
@@ -55,12 +56,17 @@ class Command {
     const auto stop = is_own ? gateways[admission.gateway].last_stop : std::nullopt;
     right_.amount = given_.amount;
     const bool names_last_stop = right_.amount == (stop ? *stop + 1 : 0);
-    if (!number(state_.has_member(admission.member) && (is_new || is_own) && names_last_stop)) return {};
+    const bool is_older_than_stop = std::ranges::any_of(state_.stopped_keys, [&](const StoppedKey& stopped) {
+      return stopped.key == admission.key && stopped.position >= right_.amount;
+    });
+    if (!number(state_.has_member(admission.member) && (is_new || is_own) && names_last_stop &&
+                !is_older_than_stop))
+      return {};
     right_.first_member = admission.member;
     if (is_new) gateways.push_back({.member = admission.member});
     Gateway& gateway = gateways[admission.gateway];
     gateway.admitted = true;
-    gateway.is_book_closed = false;
+    gateway.is_book_closed = gateway.is_stopped = false;
     gateway.key = admission.key;
     return {};
   }
@@ -69,9 +75,10 @@ class Command {
     const bool is_known = revocation.gateway < state_.gateways.size();
     if (given_.first.id == 0) {
       KEELHOLD_TRY(stop(is_known));
-      state_.gateways[revocation.gateway].last_stop = state_.position;
-    } else if (!number(is_known)) {
-      return {};
+      KEELHOLD_TRY(stop_gateway(revocation));
+    } else {
+      revocation = {revocation.gateway};
+      if (!number(is_known)) return {};
     }
     right_.first_member = state_.gateways[revocation.gateway].member;
     state_.gateways[revocation.gateway].admitted = false;
@@ -98,6 +105,7 @@ class Command {
 
   Expected<> operator()(tail::Suspension& suspension) {
     KEELHOLD_TRY(stop(state_.has_member(suspension.member)));
+    KEELHOLD_TRY(check_renews(state_.member(suspension.member).suspension));
     right_.first_member = suspension.member;
     state_.member(suspension.member).suspension = state_.position;
     return {};
@@ -166,13 +174,23 @@ class Command {
   Expected<> operator()(tail::VoidIds& /*voided*/) {
     if (given_.first.book >= state_.gateways.size()) return failure("there is no book {}", given_.first.book);
     Gateway& book = state_.gateways[given_.first.book];
-    const auto microseconds = static_cast<u64>(right_.time.time_since_epoch().count());
+    if (!state_.recovery_date) return failure("no recovery has made ids leap");
     right_.first_member = book.member;
     right_.first = {.book = given_.first.book, .id = book.lowest_undecided};
     right_.amount =
-        book.lowest_undecided < microseconds ? microseconds - book.lowest_undecided : microseconds;
+        leap_target(book.lowest_undecided, entry_mark(*state_.recovery_date)) - book.lowest_undecided;
     book.lowest_undecided += right_.amount;
     ++state_.totals.void_runs;
+    return {};
+  }
+
+  Expected<> operator()(tail::Recovery& recovery) {
+    if (!is_date(recovery.date)) return failure("its date is impossible");
+    state_.recovery_date = recovery.date;
+    right_.amount = state_.position = leap_target(state_.position, entry_mark(recovery.date));
+    right_.credit = leap_target(state_.accounts.next(), account_mark(recovery.date));
+    state_.positions.leaps.push_back({state_.entries, right_.amount});
+    state_.accounts.numbers.leaps.push_back({state_.accounts.size(), right_.credit});
     return {};
   }
 
@@ -194,6 +212,40 @@ class Command {
   Expected<> stop(bool is_known) {
     if (!is_known) return failure("it stops what is unknown");
     ++state_.totals.stop_orders;
+    right_.amount = given_.amount;
+    return {};
+  }
+
+  Expected<> check_renews(std::optional<Position> in_force) const {
+    if (!in_force || right_.amount == *in_force + 1) return {};
+    return failure("it does not renew the stop at position {}, which is in force", *in_force);
+  }
+
+  // A command stops the other gateways that have the key, lowest first, and then the one that it names.
+  Expected<> stop_gateway(const tail::Revocation& revocation) {
+    const auto& [number, key, along_with] = revocation;
+    Gateway& gateway = state_.gateways[number];
+    if (gateway.key.value_or(key) != key) return failure("gateway {} has another key", number);
+    const auto open = std::exchange(state_.stop, std::nullopt);
+    const bool goes_on =
+        !open || (open->last.along_with == along_with.value_or(number) && open->last.key == key &&
+                  open->renews == right_.amount && (!along_with || open->last.gateway < number));
+    if (!goes_on || along_with == number) return failure("it does not fit its stop command");
+    if (!along_with && gateway.is_stopped) KEELHOLD_TRY(check_renews(gateway.last_stop));
+    gateway.key = key;
+    gateway.last_stop = state_.position;
+    gateway.is_stopped = true;
+    state_.stopped_keys.push_back({key, state_.position});
+    const Position began = open ? open->began : state_.position;
+    if (along_with) {
+      state_.stop = OpenStop{began, right_.amount, revocation};
+      return {};
+    }
+    const auto is_spared = [&](const Gateway& other) {
+      return other.key == revocation.key && other.last_stop < began;
+    };
+    if (std::ranges::any_of(state_.gateways, is_spared))
+      return failure("it spares a gateway that has the same key");
     return {};
   }
 

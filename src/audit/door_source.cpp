@@ -130,24 +130,31 @@ std::optional<PublicKey> DoorSource::key_of(GatewayId gateway) {
 
 Expected<> DoorSource::read_together(std::span<const Reads> orders, std::vector<Reading>& results) {
   std::vector<std::optional<Result>> answers(orders.size());
-  for (std::size_t index = 0; index < orders.size(); ++index) {
+  const auto send = [&](std::size_t index) {
     const auto& [gateway, accounts] = orders[index];
     Caller& caller = reader(gateway);
     std::vector<LedgerRead> reads;
     for (const AccountId account : accounts) reads.emplace_back(ReadBalance{account});
     caller.router.submit(signed_reads(cluster_, gateway, caller.key, shell_.runtime(), std::move(reads)),
                          [&, index](const Answer& answer) { answers[index] = answer.result; });
-  }
-  for (std::size_t index = 0; index < orders.size(); ++index) {
+  };
+  for (std::size_t index = 0; index < orders.size(); ++index) send(index);
+  for (std::size_t index = 0; index < orders.size();) {
     const GatewayId gateway = orders[index].gateway;
     if (!run_until([&] { return answers[index].has_value(); })) {
       return failure("could not read balances as gateway {}: {}", gateway, reader(gateway).router.trouble());
     }
     const auto* answer = answers[index]->for_gateway();
+    if (answer != nullptr && answer->disposition == Disposition::deferred) {
+      answers[index].reset();
+      send(index);
+      continue;
+    }
     if (answer == nullptr || answer->disposition != Disposition::executed) {
       return failure("could not read balances as gateway {}: its key is not admitted", gateway);
     }
     for (const ReadResult& read : answer->reads) results.push_back({answer->position, read});
+    ++index;
   }
   return {};
 }

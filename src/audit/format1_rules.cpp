@@ -119,7 +119,7 @@ Expected<> follow_opening(State& state, const JournalEntry& entry) {
       entry.amount > limits::accounts - state.accounts.size()) {
     return expect(entry, Outcome::invalid);
   }
-  state.accounts.insert(state.accounts.end(), entry.amount, {.member = static_cast<MemberId>(entry.debit)});
+  state.accounts.open(entry.amount, static_cast<MemberId>(entry.debit));
   return expect(entry, Outcome::ok);
 }
 

@@ -26,9 +26,10 @@ void count(const Entry& entry, std::map<InstitutionId, NetPositions::Flows>& flo
 
 }  // namespace
 
-bool is_closed(const JournalRange& range, const BlockHeader& header) {
+bool is_closed(const JournalRange& range, const BlockHeader& header, const Numbering& positions) {
   const auto* end = std::get_if<Position>(&range.to);
-  return end != nullptr && *end <= header.journal_size && std::holds_alternative<Position>(range.from);
+  return end != nullptr && *end <= positions.number_of(header.journal_size) &&
+         std::holds_alternative<Position>(range.from);
 }
 
 void NetPositions::add(Position position, const Entry& entry) {
@@ -37,12 +38,13 @@ void NetPositions::add(Position position, const Entry& entry) {
   // one run of the journal, and ranges that meet count every entry once.
   if (is_before(position, entry, range_.from)) {
     first_ = end_ = position + 1;
+    has_ended_ = false;
     flows_.clear();
     flows_to_date_.clear();
     return;
   }
   const bool is_in_range = is_before(position, entry, range_.to);
-  const bool has_ended = end_ < position;
+  const bool has_ended = std::exchange(has_ended_, !is_in_range);
   if (!is_in_range && !has_ended) flows_to_date_ = flows_;
   if (is_in_range && has_ended) flows_ = flows_to_date_;
   if (is_in_range) end_ = position + 1;

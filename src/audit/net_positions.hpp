@@ -5,6 +5,7 @@
 #include <map>
 
 #include "protocol/entry.hpp"
+#include "protocol/numbering.hpp"
 #include "protocol/result.hpp"
 
 namespace keelhold {
@@ -19,7 +20,7 @@ struct JournalRange {
 
 // The range will never hold other entries. That is known only of positions: an order to set the ledger's time
 // may be on its way, and date later entries before a time that has passed.
-bool is_closed(const JournalRange& range, const BlockHeader& header);
+bool is_closed(const JournalRange& range, const BlockHeader& header, const Numbering& positions = {});
 
 class NetPositions {
  public:
@@ -51,6 +52,7 @@ class NetPositions {
   bool has_begun_ = false;
   Position first_ = 0;
   Position end_ = 0;
+  bool has_ended_ = false;  // the last entry was beyond the range
   std::map<InstitutionId, Flows> flows_;
   std::map<InstitutionId, Flows>
       flows_to_date_;  // once the range has ended: from its start to the last entry

@@ -24,15 +24,21 @@ Expected<> compare(const Entry& given, const Entry& right) {
                  to_string(right.type()));
 }
 
+Expected<> check_none_is_due(const replay::State& state, Time time) {
+  if (const auto hold = state.due_hold(time))
+    return failure("the hold at position {} should have expired by then", hold->position);
+  return {};
+}
+
 }  // namespace
 
 Replay::Replay(const Opening& opening, u64 ring, u64 key_span) {
   state_.opening_institutions = opening.institutions;
   state_.money = opening.accounts * opening.balance;
   state_.keys = {.ring = ring, .span = std::max(ring, key_span)};
-  state_.accounts.reserve(opening.accounts);
+  state_.accounts.rows.reserve(opening.accounts);
   for (AccountId number = 0; number < opening.accounts; ++number) {
-    state_.accounts.push_back(
+    state_.accounts.rows.push_back(
         {.balance = opening.balance, .member = static_cast<MemberId>(number % opening.institutions)});
   }
   for (GatewayId number = 0; number < opening.gateways; ++number)
@@ -67,6 +73,7 @@ Expected<Entry> Replay::apply(ByteView entry) {
   if (const FirstSide& side = followed->first; !is_format1 && side.is_of_call() && side.index == 0)
     KEELHOLD_TRY(state_.keys.add(side.book, side.key, position()));
   state_.time = followed->time;
+  ++state_.entries;
   ++state_.position;
   return followed;
 }
@@ -77,7 +84,7 @@ void Replay::prefetch(ByteView entry) const {
   std::array<AccountId, 2> accounts{};
   std::memcpy(accounts.data(), &entry[offset], sizeof accounts);
   for (const AccountId account : accounts) {
-    if (account < state_.accounts.size()) __builtin_prefetch(&state_.accounts[account]);
+    if (state_.accounts.has(account)) __builtin_prefetch(&state_.accounts[account]);
   }
 }
 
@@ -96,13 +103,13 @@ Expected<> Replay::check_read(AccountId account, Position position, const ReadRe
 }
 
 Expected<> Replay::check_end() {
-  if (state_.call || state_.window_entries > 0)
-    return failure("the journal ends within a call, or within the closing of a window");
+  if (state_.call || state_.stop || state_.window_entries > 0)
+    return failure("the journal ends within a call or a stop, or within the closing of a window");
   if (const auto ended = end_expiries(state_.time); !ended)
     return failure("at the end of the journal, {}", ended.error().message);
   KEELHOLD_TRY(state_.keys.compare());
   Sum sum;
-  for (const replay::Account& account : state_.accounts) sum += account.balance;
+  for (const replay::Account& account : state_.accounts.rows) sum += account.balance;
   if (sum.value() != state_.money)
     return failure("the balances add up to {}, and should to {}", sum.value(), state_.money);
   return {};
@@ -125,6 +132,8 @@ Expected<Entry> Replay::follow_format3(ByteView bytes) {
   KEELHOLD_TRY(given);
   if (state_.version < first_ledger_version) KEELHOLD_TRY(begin_format3());
   KEELHOLD_TRY(check_order(*given));
+  if (given->first.is_of_call() || given->type() == EntryType::defunding)
+    KEELHOLD_TRY(check_none_is_due(state_, given->time));
   Entry right{.time = given->time, .seed = given->seed, .tail = given->tail};
   if (given->first.is_of_call()) {
     KEELHOLD_TRY(replay::follow_call(state_, *given, right));
@@ -143,7 +152,7 @@ Expected<> Replay::begin_format3() {
   state_.version = first_ledger_version;
   const auto founders = std::min<MemberId>(state_.opening_institutions, limits::members);
   std::set<MemberId> others;
-  for (const replay::Account& account : state_.accounts) {
+  for (const replay::Account& account : state_.accounts.rows) {
     if (account.member >= founders) others.insert(account.member);
   }
   for (replay::Gateway& gateway : state_.gateways) {
@@ -169,7 +178,9 @@ Expected<> Replay::check_order(const Entry& entry) {
   if (state_.window_entries > 0 &&
       (begins_block || (type != EntryType::window && type != EntryType::window_closed)))
     return failure("the closing of a window before it is cut short");
-  if (type == EntryType::void_ids) return end_expiries(state_.time);
+  if (state_.stop && (begins_block || type != EntryType::revocation || entry.first.id != 0))
+    return failure("the stop before it is cut short");
+  if (type == EntryType::recovery || type == EntryType::void_ids) return end_expiries(state_.time);
   if (begins_block) {
     KEELHOLD_TRY(end_expiries(state_.time));
     state_.expiries = 0;
@@ -186,10 +197,7 @@ Expected<> Replay::check_order(const Entry& entry) {
 Expected<> Replay::end_expiries(Time time) {
   const std::optional<u64> written = std::exchange(state_.expiries, std::nullopt);
   if (!written || *written == limits::expiries_per_block) return {};
-  const auto hold = state_.holds.first_from({0, Time::min()});
-  if (hold && state_.is_due(*hold, time))
-    return failure("the hold at position {} should have expired by then", hold->position);
-  return {};
+  return check_none_is_due(state_, time);
 }
 
 void Replay::complete_sides(Entry& right) {
@@ -198,7 +206,7 @@ void Replay::complete_sides(Entry& right) {
     right.second.sequence = ++state_.member(*right.second_member).sequence;
   if (!right.moves_money()) return;
   const auto link = [&](bool is_credit) {
-    return std::exchange(state_.accounts[is_credit ? right.credit : right.debit].newest_entry, position());
+    return std::exchange(state_.accounts[is_credit ? right.credit : right.debit].newest_entry, entries());
   };
   right.first.previous = link(right.first_is_payee);
   if (right.second_member) right.second.previous = link(!right.first_is_payee);

@@ -32,6 +32,8 @@ class Replay {
   // up to the money that was created.
   Expected<> check_end();
 
+  u64 entries() const { return state_.entries; }
+  // Of the next entry, unless a recovery wrote that.
   Position position() const { return state_.position; }
   const replay::State& state() const { return state_; }
 

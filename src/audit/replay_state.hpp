@@ -8,6 +8,7 @@
 
 #include "audit/key_uses.hpp"
 #include "protocol/entry.hpp"
+#include "protocol/numbering.hpp"
 
 namespace keelhold {
 
@@ -33,15 +34,37 @@ struct Account {
   Amount available() const { return balance - reserved; }
 };
 
+// By their numbers.
+struct Accounts {
+  std::vector<Account> rows;
+  Numbering numbers;
+
+  u64 size() const { return rows.size(); }
+  AccountId next() const { return numbers.number_of(size()); }
+  bool has(AccountId account) const { return row_of(account) < size(); }
+  Account& operator[](AccountId account) { return rows[row_of(account)]; }
+  const Account& operator[](AccountId account) const { return rows[row_of(account)]; }
+  void open(u64 count, MemberId member) { rows.insert(rows.end(), count, {.member = member}); }
+
+ private:
+  u64 row_of(AccountId account) const { return numbers.index_of(account).value_or(size()); }
+};
+
 // And its book.
 struct Gateway {
   MemberId member = 0;
   bool admitted = true;
   bool is_book_closed = false;
-  std::optional<PublicKey> key;  // once operators have changed the key
+  std::optional<PublicKey> key;  // once an entry has shown it
   TransferId lowest_undecided = 1;
   std::vector<TransferId> decided_above;  // sorted; only format 1 can skip an id
   std::optional<Position> last_stop;
+  bool is_stopped = false;  // by that one, still
+};
+
+struct StoppedKey {
+  PublicKey key{};
+  Position position = 0;
 };
 
 struct Member {
@@ -134,21 +157,33 @@ struct OpenCall {
   std::vector<Trial> trials;
 };
 
+// A stop command whose entry for the gateway that it names is still to come.
+struct OpenStop {
+  Position began = 0;
+  Amount renews = 0;  // as its entries have it
+  tail::Revocation last;
+};
+
 // The part that the codec can store as it is.
 struct PlainState {
-  Position position = 0;
+  u64 entries = 0;
+  Position position = 0;  // of the next
+  Numbering positions;
+  std::optional<Time> recovery_date;
   Time time = Time::min();
   LedgerVersion version = 1;
   u32 opening_institutions = 0;
   Amount money = 0;
   ReplayTotals totals;
-  std::vector<Account> accounts;
+  Accounts accounts;
   std::vector<Gateway> gateways;
 
   // The rest begins with format 3.
   std::vector<Member> members;  // in the order in which they joined
+  std::vector<StoppedKey> stopped_keys;
   KeyUses keys;
   std::optional<OpenCall> call;
+  std::optional<OpenStop> stop;
   std::optional<BlockSeed> seed;
   std::optional<u64> expiries;  // so far, while the block has no other entry
   u64 era = 0;
@@ -173,7 +208,11 @@ struct State : PlainState {
     members.push_back({.id = id});
   }
 
-  bool is_due(const Hold& hold, Time now) const { return hold.era < era || hold.expires_at <= now; }
+  // The first to expire, if it is due.
+  std::optional<Hold> due_hold(Time now) const {
+    const auto hold = holds.first_from({0, Time::min()});
+    return hold && (hold->era < era || hold->expires_at <= now) ? hold : std::nullopt;
+  }
 };
 
 }  // namespace replay

@@ -114,7 +114,7 @@ std::string describe_invalid(const AdmitGateway& admit) {
       "{} is neither the next free gateway number nor a gateway of institution {}, or the order does not "
       "name "
       "that gateway's latest stop order. To admit it in spite of a stop, propose it again, without --serial "
-      "or with --stop",
+      "or with --stop. A key that was stopped under another number cannot be admitted: make a new one",
       admit.gateway, admit.institution);
 }
 

@@ -207,6 +207,8 @@ void print(const AuditReport& report, Output& output) {
 
 Expected<Bytes> load_progress(const std::filesystem::path& file) {
   if (file.empty() || !std::filesystem::exists(file)) return {};
+  if (std::filesystem::is_empty(file))
+    return failure("the saved state is damaged: {} is empty", file.string());
   return load_file(file, std::filesystem::file_size(file));
 }
 
@@ -293,7 +295,7 @@ Expected<> run_audit(const Options& options, Output& output) {
   if (!new_copy.flush()) return failure("cannot write {}", options.new_copy_file.string());
   // An empty report would be true, but such a number is more likely a Unix time, or another ledger's.
   if (const auto* from = std::get_if<Position>(&range->from);
-      from != nullptr && *from > report->header.journal_size) {
+      from != nullptr && *from > cluster->positions().number_of(report->header.journal_size)) {
     return failure(
         "--from {} is past the end of the journal, which has {} entries. Write a time as "
         "2027-01-31T18:30:00Z",
@@ -320,7 +322,7 @@ Expected<> run_audit(const Options& options, Output& output) {
         "  TRIAL     the first {} entries are invented, as the genesis file says: no gateway signed them",
         cluster->invented_entries());
   }
-  print(positions, report->resumed_at, is_closed(*range, report->header), output);
+  print(positions, report->resumed_at, is_closed(*range, report->header, cluster->positions()), output);
   return {};
 }
 

@@ -56,6 +56,7 @@ class CallRun {
         book_(acting.gateway.id()),
         operation_(std::move(operation)),
         untold_(std::make_shared<UntoldTransfer>(std::move(untold))),
+        timeout_(timeout),
         deadline_(acting.client.now() + timeout),
         output_(output) {}
 
@@ -83,6 +84,7 @@ class CallRun {
   BookId book_;
   CallOperation operation_;
   std::shared_ptr<UntoldTransfer> untold_;
+  Duration timeout_;
   Time deadline_;
   Output& output_;
 };
@@ -111,16 +113,18 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
   if (!known_key) KEELHOLD_TRY(untold_->note(key));
   PayAnswer answer;
   bool is_answered = false;
-  payer.pay({.key = key, .operations = {operation_}}, deadline_, [&](PayAnswer told) {
+  payer.pay({.key = key, .operations = {operation_}}, never, [&](PayAnswer told) {
     answer = std::move(told);
     is_answered = true;
   });
-  client.run_until(gateway, [&] { return is_answered; });
+  payer.repeat_while_reading_back([&] {
+    return acting_.client.run_until(
+        acting_.gateway, [&] { return is_answered; }, std::exchange(deadline_, deadline_ + timeout_));
+  });
 
   const bool is_verdict = is_final(answer.status) && answer.status != PayStatus::other_form;
   if (is_verdict && (!given_key || is_noted)) forget_once_told();
-  if (known_key && !given_key && answer.status != PayStatus::may_mean_another)
-    return refuse_to_repeat(key, answer);
+  if (known_key && !given_key) return refuse_to_repeat(key, answer);
   const bool cancels = std::holds_alternative<CancelKey>(operation_);
   if (answer.status == (cancels ? PayStatus::discarded : PayStatus::decided)) return report(answer.result);
   if (answer.status == PayStatus::already_decided) {
@@ -130,14 +134,6 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
   if (answer.status == PayStatus::other_contents) {
     describe(key, "id_conflict");
     return failure("id {} belongs to another transfer, which may have paid; this run moved nothing", key);
-  }
-  if (answer.status == PayStatus::may_mean_another) {
-    describe(key, "unknown");
-    return failure(
-        "this run sent nothing: id {0} is older than a recovery, which may have given its position or "
-        "account to another. "
-        "Check that number, and give the id up with `keelhold cancel --gateway {1} --id {0}`",
-        key, book_);
   }
   if (answer.status == PayStatus::other_form) {
     describe(key, "unknown");

@@ -88,10 +88,17 @@ struct TypedCells {
     member = admission.member;
     add("gateway", admission.gateway);
     add("public_key", to_hex(admission.key));
-    if (entry.amount != 0) related = entry.amount - 1;
+    take_named_stop();
   }
 
-  void operator()(const tail::Revocation& revocation) { add("gateway", revocation.gateway); }
+  void operator()(const tail::Revocation& revocation) {
+    add("gateway", revocation.gateway);
+    if (serial_of(entry) != 0) return;
+    add("public_key", to_hex(revocation.key));
+    if (revocation.along_with) add("along_with", *revocation.along_with);
+    take_named_stop();
+  }
+
   void operator()(const tail::MemberAdded& added) { member = added.member; }
 
   void operator()(const tail::Limits& set) {
@@ -103,7 +110,10 @@ struct TypedCells {
     if (max_returns) add("max_returns", *max_returns);
   }
 
-  void operator()(const tail::Suspension& suspension) { member = suspension.member; }
+  void operator()(const tail::Suspension& suspension) {
+    member = suspension.member;
+    take_named_stop();
+  }
 
   void operator()(const tail::Resumption& resumption) {
     member = resumption.member;
@@ -126,6 +136,11 @@ struct TypedCells {
   void operator()(const tail::SetTime& set) { add("not_before", exact_time(set.not_before)); }
   void operator()(const tail::Version& raised) { add("version", raised.version); }
 
+  void operator()(const tail::Recovery& recovery) {
+    add("date", exact_time(recovery.date));
+    add("next_account", entry.credit);
+  }
+
   bool is_ok() const { return entry.verdict == Verdict::ok; }
   void add(std::string_view name, const auto& value) { details.push_back(fmt::format("{}={}", name, value)); }
 
@@ -135,6 +150,10 @@ struct TypedCells {
     amount = entry.amount;
     texts = sent;
     if (sent.credit_member) add("expected_member", *sent.credit_member);
+  }
+
+  void take_named_stop() {
+    if (entry.amount != 0) related = entry.amount - 1;
   }
 
   // A decline names no account, since it may be about another member's hold.

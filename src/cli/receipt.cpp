@@ -160,24 +160,22 @@ Time describe(const EntryView& view, Position position, Output& output) {
   return view.head.time;
 }
 
-void report(const Receipt& receipt, Time at, Output& output) {
+void report(const Receipt& receipt, Position position, Time at, Output& output) {
   const BlockHeader& header = receipt.attested.header;
   std::vector<Seat> seats;
   seats.reserve(receipt.attested.endorsements.size());
   for (const Endorsement& endorsement : receipt.attested.endorsements) seats.push_back(endorsement.seat());
   output.json = {{"proved", true}};
   const Time made =
-      std::visit([&](const auto& entry) { return describe(entry, receipt.proven.position, output); },
-                 receipt.proven.entry);
+      std::visit([&](const auto& entry) { return describe(entry, position, output); }, receipt.proven.entry);
   output.json.update({{"time", format_time(made)},
-                      {"position", receipt.proven.position},
+                      {"position", position},
                       {"journal_size", header.journal_size},
                       {"journal_root", to_hex(header.journal_root)},
                       {"seats", seats},
                       {"as_of", format_time(at)},
                       {"expires", format_time(expiry_of(receipt))}});
-  output.say("  entry    at position {}, made at {}; it is final", receipt.proven.position,
-             format_time(made));
+  output.say("  entry    at position {}, made at {}; it is final", position, format_time(made));
   output.say("  journal  {} entries with root {}, attested by seats {}", header.journal_size,
              to_hex(header.journal_root), fmt::join(seats, ", "));
   output.say("  as of    {}. It convinces only those who had it before {}", format_time(at),
@@ -203,7 +201,7 @@ Expected<> verify(const VerifyOptions& options, Output& output) {
   const bool is_invented = receipt->proven.position < cluster->invented_entries();
   if (is_invented)
     output.say("INVENTED for a trial, as the genesis file says: no gateway signed this transfer.");
-  report(*receipt, *at, output);
+  report(*receipt, position_of(*receipt, *cluster), *at, output);
   output.json["invented"] = is_invented;
   return {};
 }

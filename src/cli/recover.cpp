@@ -9,6 +9,7 @@
 #include "cluster/local.hpp"
 #include "cluster/plain_words.hpp"
 #include "disaster/findings.hpp"
+#include "os/clock.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -56,14 +57,15 @@ Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost)
   survivors->accepted_locks = {options.accepted_locks.begin(), options.accepted_locks.end()};
   survivors->leave_out_unconfirmed = options.leave_out_unconfirmed;
   survivors->keep_stores = options.keep_stores;
+  survivors->date = Clock().now();
   survivors->accept_damage = options.accept_damage || options.only_examine;
   return survivors;
 }
 
 void report(const Descent& descent, std::size_t seats, Output& output) {
   output.json = {{"entries", descent.journal_size},
-                 {"journal_root", to_hex(descent.journal_root)},
-                 {"ledger", to_hex(descent.ledger)},
+                 {"journal_root", to_hex(descent.found_root())},
+                 {"ledger", to_hex(descent.found_ledger())},
                  {"proved_entries", descent.proved_size},
                  {"surviving_logs", descent.survivors},
                  {"intact_logs", intact_logs(descent.survivors, descent.flaws)},
@@ -81,7 +83,8 @@ void report_end_of_stores(const std::optional<EndOfStores>& end, Output& output)
       {"checkpoint", end->checkpoint ? nlohmann::ordered_json(end->checkpoint->value) : nullptr},
       {"checkpoints_passed_over", end->checkpoints_passed_over}};
   output.say(
-      "STORES ALONE: they had the first {0} entries, up to {1}. Whatever was saved from position {0} on is "
+      "STORES ALONE: they had the entries before position {0}, up to {1}. Whatever was saved from position "
+      "{0} on is "
       "LOST, with any "
       "admission or revocation, and so is every request that was in flight.",
       end->position, format_time(end->time));
@@ -204,14 +207,14 @@ Expected<> recover(const Options& options, Output& output) {
     return report_left_out(lost, output);
   }
   if (!options.only_examine) return recover_elsewhere(options, *cluster, lost, *survivors, output);
-  const auto found = examine(lost, *survivors);
+  const auto motion = load_motion(options.motion);
+  const auto found = examine(lost, motion ? at_date_of(*motion, *survivors) : *survivors);
   KEELHOLD_TRY(found);
   report(found->descent, cluster->seats(), output);
   report_end_of_stores(found->end_of_stores, output);
   std::istringstream csv(found->left_out);
   report_left_out(csv, "A recovery lists them in a file.", output);
   if (options.motion.empty()) return {};
-  const auto motion = load_motion(options.motion);
   KEELHOLD_TRY(motion);
   KEELHOLD_TRY(check_concerns(*motion, *cluster, lost.root()));
   if (!found->is_stated_in(*motion))

@@ -283,15 +283,29 @@ Lines describe(const HistoryPlan& history, const Cluster& cluster) {
   return lines;
 }
 
+// All of a Descent that depends on the recovery's date.
+Lines describe_leaps(const Descent& descent) {
+  Lines lines;
+  if (descent.renumbering.date != Time{}) {
+    add(lines, "  Its numbers leap to the date {}. That must be later than the lost cluster ever ran.",
+        words_for(descent.renumbering.date));
+  }
+  for (const auto& [index, position] : descent.renumbering.positions.leaps)
+    add(lines, "  After {} entries, positions go on from {}.", index, position);
+  add(lines, "  With all its leaps, the journal has root {}, and the ledger digest {}.",
+      to_hex(descent.journal_root), to_hex(descent.ledger));
+  return lines;
+}
+
 }  // namespace
 
 Lines describe(const Descent& descent, std::size_t seats) {
   const auto& [origin, parent, ledger, time, journal_size, journal_root, proved_size, survivors, trusted,
-               accepted, flaws] = descent;
+               accepted, flaws, renumbering] = descent;
   const std::size_t f = (seats - 1) / 3;
   Lines lines;
   add(lines, "The ledger is recovered from cluster {}: {} entries, with root {}.", to_hex(parent),
-      journal_size, to_hex(journal_root));
+      journal_size, to_hex(descent.found_root()));
   add(lines, "  It began in cluster {}.", to_hex(origin));
   if (origin != parent) {
     add(lines,
@@ -302,7 +316,7 @@ Lines describe(const Descent& descent, std::size_t seats) {
       "  Its time is {}. If that is in the future, every new entry is misdated until `admin set-time`.",
       words_for(time));
   add(lines, "  Its balances, keys and ids have digest {}: compare that with your own `recover --examine`.",
-      to_hex(ledger));
+      to_hex(descent.found_ledger()));
   add(lines, "  Replicas' logs of {} of {} seats survived: {}.", survivors.size(), seats, survivors);
   for (const auto& [seat, kind] : flaws)
     add(lines, "  NOT {}: {}.", kind == LogFlaw::Kind::unwitnessed ? "checked" : "intact",
@@ -335,10 +349,11 @@ Lines describe(const Descent& descent, std::size_t seats) {
       "  NOT known: whether all that was saved from position {} on is here. Whatever is not is GIVEN UP. "
       "Have "
       "gateways compare their records, and repeat the last revocations.",
-      proved_size);
+      proved_size > 0 ? renumbering.positions.number_of(proved_size - 1) + 1 : 0);
   if (journal_size > proved_size)
     add(lines,
-        "  Any void_ids entries at the end are the recovery's own, so that no lost id is given out again.");
+        "  The recovery and void_ids entries at the end are its own, so that no lost position, account "
+        "number or id is given out again.");
   if (intact.size() > f) {
     add(lines,
         "  If {} of the logs of seats {} are honest and were in use to the end, every saved transfer is "
@@ -372,6 +387,7 @@ Lines describe(const Cluster& cluster) {
       to_hex(gateway_keys));
   append(lines, invented ? describe(*invented, cluster) : Lines{"Its journal began empty."});
   if (descent) append(lines, describe(*descent, seats.size()));
+  if (descent && !descent->renumbering.is_empty()) append(lines, describe_leaps(*descent));
   return lines;
 }
 

@@ -167,9 +167,9 @@ Expected<> check_is_repeat(const ClusterDirectory& lost, const Survivors& surviv
   KEELHOLD_TRY(load_cluster(newest_part(directory, directory.genesis())));
   auto plan = adapt(asked, *cluster, lost);
   KEELHOLD_TRY(plan);
-  const auto findings = examine(lost, survivors);
-  KEELHOLD_TRY(findings);
   const auto motion = load_motion(newest_part(directory, directory.founding_motion()));
+  const auto findings = examine(lost, motion ? at_date_of(*motion, survivors) : survivors);
+  KEELHOLD_TRY(findings);
   const auto made = load_plan(newest_part(directory, directory.plan()));
   if (motion && made && findings->is_stated_in(*motion)) {
     const auto& founding = std::get<Founding>(motion->matter);
@@ -197,6 +197,11 @@ bool Examination::is_stated_in(const Motion& motion) const {
 std::optional<EndOfStores> end_of_stores(const ClusterDirectory& recovered) {
   const auto end = load_file(end_of_stores_file(recovered), kib).and_then(decode<EndOfStores>);
   return end ? std::optional(*end) : std::nullopt;
+}
+
+Survivors at_date_of(const Motion& motion, Survivors survivors) {
+  if (const auto& descent = motion.genesis.descent) survivors.date = descent->renumbering.date;
+  return survivors;
 }
 
 Expected<Examination> examine(const ClusterDirectory& lost, const Survivors& survivors) {

@@ -21,6 +21,9 @@ struct Examination {
 // Nothing unless the cluster in that directory was recovered from stores alone.
 std::optional<EndOfStores> end_of_stores(const ClusterDirectory& recovered);
 
+// The same survivors, to be recovered at the date that the motion has chosen.
+Survivors at_date_of(const Motion& motion, Survivors survivors);
+
 // Writes nothing.
 Expected<Examination> examine(const ClusterDirectory& lost, const Survivors& survivors);
 

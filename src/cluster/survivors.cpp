@@ -363,7 +363,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
   return salvage(cluster,
                  {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks,
-                  most_blank_logs, survivors.keep_stores},
+                  most_blank_logs, survivors.keep_stores, survivors.date},
                  sink);
 }
 

@@ -22,7 +22,8 @@ struct Survivors {
   bool accept_damage = false;
   std::set<Seat> accepted_locks;  // these two are as in LockChoices
   bool leave_out_unconfirmed = false;
-  bool keep_stores = false;  // as in SalvageOrders
+  bool keep_stores = false;  // these two are as in SalvageOrders
+  Time date;
 };
 
 // The hosts' homes that are in the directory.

@@ -9,6 +9,13 @@ bool is_a(EntryType type, const EntryFrame& frame) {
   return frame.head.type == static_cast<u8>(type);
 }
 
+// A stop command's entry for the gateway that it names comes last.
+bool precedes_named_stop(const EntryFrame& frame, ByteView bytes) {
+  if (!is_a(EntryType::revocation, frame)) return false;
+  const auto entry = decode_entry(bytes);
+  return entry && std::get<tail::Revocation>(entry->tail).along_with;
+}
+
 }  // namespace
 
 Reenactment::Reenactment(const Cluster& cluster, std::span<const PublicKey> opening_keys,
@@ -39,8 +46,9 @@ Expected<> Reenactment::add(ByteView entry) {
   held_.insert(held_.end(), entry.begin(), entry.end());
   ++held_count_;
   last_held_ = *frame;
-  const bool may_go_on =
-      frame->first.is_of_call() ? !frame->first.ends_call() : is_expiry || is_a(EntryType::window, *frame);
+  const bool may_go_on = frame->first.is_of_call() ? !frame->first.ends_call()
+                                                   : is_expiry || is_a(EntryType::window, *frame) ||
+                                                         precedes_named_stop(*frame, entry);
   return may_go_on ? Expected<>() : end_block();
 }
 

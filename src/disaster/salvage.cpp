@@ -10,6 +10,7 @@
 #include "disaster/rival_segments.hpp"
 #include "disaster/stored_state.hpp"
 #include "disaster/surviving_history.hpp"
+#include "storage/checkpoint_file.hpp"
 
 namespace keelhold {
 namespace {
@@ -22,6 +23,15 @@ Expected<> check_runnable(const Ledger& ledger) {
   if (ledger.state().counters().version <= newest_ledger_version) return {};
   return failure("the operators have raised the ledger to version {}: recover with a release that can run it",
                  ledger.state().counters().version);
+}
+
+// The lost cluster's own leap may be lost too. If this clock is behind that one, as behind the ledger's own
+// numbers, the date is added to it.
+Time leap_date(const Cluster& lost, Time clock) {
+  const u64 mark = leap_target(lost.positions().number_of(lost.first_entries()),
+                               entry_mark(std::max(clock, undated_recovery)));
+  const Time date{Duration(mark)};
+  return is_date(date) ? date : undated_recovery;
 }
 
 std::optional<Time> format1_ended(const Trail& trail) {
@@ -143,7 +153,7 @@ class Salvager {
     // shown.
     if (trail_.state && trail_.state->ledger().era() == ledger->era())
       time = std::max(time, trail_.state->chain().header.time);
-    const EndOfStores end{ledger->journal().size(), time};
+    const EndOfStores end{ledger->state().next_position(), time};
     LeftOut left_out = std::move(stragglers_).finish(*ledger, time);
     const std::set<Seat> accepted = was_disputed ? orders_.locks.accepted : std::set<Seat>{};
     Descent descent{.origin = cluster_.ledger_id(),
@@ -154,17 +164,19 @@ class Salvager {
                     .trusted = was_disputed || used_trust_ ? orders_.trusted : std::nullopt,
                     .accepted = {accepted.begin(), accepted.end()},
                     .flaws = flaws_of(cluster_, remains_, trail_)};
-    // Callers may have been told ids that the journal lacks.
+    // Callers may have been told numbers that the journal lacks.
     const bool is_complete =
         !descent.trusted && witnessed_logs(descent.survivors, descent.flaws).size() >= cluster_.quorum();
     if (!is_complete && time == Time{}) descent.time = undated_recovery;
-    // The last recovery's own leap may be lost too. It is made again, so that this one goes beyond it.
-    if (const auto& last = cluster_.genesis().descent; last && end.position < last->journal_size) {
-      descent.time = std::max(descent.time, last->time);
-      ledger->clearing().skip_lost_ids(descent.time);
+    Renumbering renumbering{.journal_root = ledger->journal().root(),
+                            .ledger = digest_of(manifest_of(Height{}, ledger->snapshot()))};
+    if (!is_complete) {
+      renumbering.date = leap_date(cluster_, orders_.date);
+      ledger->clearing().skip_lost_numbers(descent.time, renumbering.date);
+      ledger->append_written();
     }
-    if (!is_complete) ledger->clearing().skip_lost_ids(descent.time);
-    ledger->append_written();
+    renumbering.positions = ledger->state().positions();
+    if (!renumbering.is_empty()) descent.renumbering = std::move(renumbering);
     descent.journal_size = ledger->journal().size();
     descent.journal_root = ledger->journal().root();
     KEELHOLD_TRY(hand_on_segments(ledger->journal()));

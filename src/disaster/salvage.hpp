@@ -7,7 +7,7 @@
 //   3. reenactment   the ledger, from that whole journal, and from any later segments of the trusted seat
 //   4. stragglers    signed requests that survivors hold outside any block: listed, and not executed
 //
-// The same disks always give the same ledger, so each operator can check the result alone.
+// The same disks and date always give the same ledger, so each operator can check the result alone.
 
 #include "disaster/end_of_stores.hpp"
 #include "disaster/remains.hpp"
@@ -31,6 +31,7 @@ struct SalvageOrders {
   // those balances are only the trusted seat's word. Turn it on when only stores survive, and their journal
   // is too long to wait for. See journal/checkpoints-in-stores.md.
   bool keep_stores = false;
+  Time date;  // of this recovery: see numbering.hpp
 };
 
 // The seats that have a log, and no block in it.

@@ -306,14 +306,9 @@ void StateMachine::execute(const Decoded& decoded, const Digest& digest) {
                  },
                  [&](const HandoverRequest& kind) {
                    result_.body = OperatorResult{.disposition = hand_over(kind.order),
-                                                 .position = ledger_.state().counters().journal_size};
+                                                 .position = ledger_.state().next_position()};
                  },
-                 [&](const auto& of_operators) {
-                   // A recovery that found no book had nowhere to note that ids may be lost.
-                   const bool owes_leap = cluster_->genesis().descent && clearing.state().books().size() == 0;
-                   result_.body = clearing.execute(of_operators.command);
-                   if (owes_leap) clearing.skip_lost_ids(clearing.time());
-                 },
+                 [&](const auto& of_operators) { result_.body = clearing.execute(of_operators.command); },
              },
              decoded.request);
 }

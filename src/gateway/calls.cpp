@@ -104,12 +104,6 @@ HttpResponse response_to(const PendingCall& call, const PayAnswer& answer) {
           "This UUIDv7 is over a minute ahead of the gateway's clock or the ledger's, so check yours");
     case PayStatus::not_admitted:
       return ask_to_retry(problems::unavailable, "The cluster does not admit this gateway's key");
-    case PayStatus::may_mean_another:
-      return refusal(
-          {problems::reused_number,
-           "It names a position or an account that was given out after a recovery, and its key may be older. "
-           "Check what "
-           "that number means now. Then cancel this key, and if that says `discarded`, use a new UUIDv7."});
     case PayStatus::wrong_book:
       return backend.failed(ReadError::wrong_book);
     case PayStatus::may_be_old:  // never here, since Books looks in the outbox
@@ -141,8 +135,7 @@ void pay(const SharedCall& call, const Book& book) {
   });
 }
 
-// Only a recovery changes the original, and the payer guards against that. So a retry at any gateway is
-// completed to the same call.
+// A position never names another original, so a retry at any gateway is completed to the same call.
 void complete_and_pay_return(const SharedCall& call, const Book& book) {
   Gateway& gateway = call->exchange.backend.gateway;
   auto go_on = [call, &book, &gateway, admissions = book.payer.admissions()](ReadReply<ReturnPayment> whole) {

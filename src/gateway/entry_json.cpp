@@ -170,6 +170,7 @@ void add_notice(JsonObject& json, const Entry& entry) {
     case EntryType::window_settled:
     case EntryType::set_time:
     case EntryType::version:
+    case EntryType::recovery:
     // Only calls write these.
     case EntryType::transfer:
     case EntryType::hold:

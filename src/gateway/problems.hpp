@@ -18,7 +18,6 @@ inline constexpr ProblemType not_found{404, "not-found", "There is no such thing
 inline constexpr ProblemType wrong_method{405, "wrong-method", "This path takes another method"};
 inline constexpr ProblemType already_decided{409, "already-decided", "The key has a verdict already"};
 inline constexpr ProblemType cursor_lost{409, "cursor-lost", "The feed does not have that place"};
-inline constexpr ProblemType reused_number{409, "reused-number", "A recovery may have given that number to another"};
 inline constexpr ProblemType wrong_media_type{415, "wrong-media-type", "The body must be application/json"};
 inline constexpr ProblemType wrong_host{421, "wrong-host", "This gateway serves only its own machine"};
 inline constexpr ProblemType wrong_gateway{421, "wrong-gateway", "This gateway may not use that book"};

@@ -51,7 +51,7 @@ void ClearingLedger::begin_block(Time time, Time agreed, const std::vector<Diges
 void ClearingLedger::execute(const GatewayCommand& command, const CommandBody* body, const Digest& digest,
                              GatewayResult& result) {
   const auto refuse = [&](Disposition reason, u64 admissions) {
-    result = {reason, admissions, state().counters().journal_size};
+    result = {reason, admissions, state().next_position()};
   };
   const auto admitted = state().gateway(command.gateway);
   if (!admitted || admitted->key != command.key) return refuse(Disposition::not_admitted, 0);
@@ -60,6 +60,7 @@ void ClearingLedger::execute(const GatewayCommand& command, const CommandBody* b
   if (command.version < first_ledger_version || body == nullptr) {
     return refuse(Disposition::malformed, signer.admissions);
   }
+  if (has_due_holds()) return refuse(Disposition::deferred, signer.admissions);
 
   result.disposition = Disposition::executed;
   result.admissions = signer.admissions;
@@ -73,7 +74,7 @@ void ClearingLedger::execute(const GatewayCommand& command, const CommandBody* b
       result.calls[index] = {Disposition::not_admitted};
     }
   }
-  result.position = state().counters().journal_size;
+  result.position = state().next_position();
   result.reads.clear();
   for (const LedgerRead& read : body->reads)
     result.reads.push_back(answer_read(state(), signer.member, read));
@@ -121,12 +122,15 @@ OperatorResult ClearingLedger::execute(const NumberedCommand& command) {
   if (command.serial < next_serial) return result_of(Disposition::decided_earlier);
   const auto action = decode<NumberedAction>(command.action);
   if (command.serial > next_serial || !action) return result_of(Disposition::too_early);
+  if (std::holds_alternative<DefundAccount>(*action) && has_due_holds())
+    return result_of(Disposition::deferred);
   const auto next_book = static_cast<BookId>(state().books().size());
   const Entry entry = writer_.write_numbered(*action, agreed_);
   OperatorResult result = result_of_writing(Disposition::executed);
   result.verdict = entry.verdict;
   if (entry.type() == EntryType::opening) result.first_account = entry.credit;
-  if (state().counters().has_lost_ids && state().books().size() > next_book) skip_lost_ids_of(next_book);
+  if (const auto date = state().counters().recovery_date; date && state().books().size() > next_book)
+    skip_lost_ids_of(next_book, *date);
   return result;
 }
 
@@ -151,22 +155,22 @@ OperatorResult ClearingLedger::execute(const ClerkCommand& command) {
       *action);
 }
 
-void ClearingLedger::skip_lost_ids(Time time) {
+void ClearingLedger::skip_lost_numbers(Time time, Time date) {
   writer_.stamp(time, seed_);
-  for (BookId book = 0; book < state().books().size(); ++book) skip_lost_ids_of(book);
+  writer_.write_recovery(date);
+  for (BookId book = 0; book < state().books().size(); ++book) skip_lost_ids_of(book, date);
 }
 
-void ClearingLedger::skip_lost_ids_of(BookId book) {
-  const auto microseconds = static_cast<u64>(time().time_since_epoch().count());
+void ClearingLedger::skip_lost_ids_of(BookId book, Time date) {
   const TransferId next = state().books()[book].last_id + 1;
-  const u64 room = BookRow::max_id - std::min(BookRow::max_id, next);
-  const u64 count = std::min(room, next < microseconds ? microseconds - next : microseconds);
+  const u64 count = leap_target(next, entry_mark(date)) - next;
   if (count > 0) writer_.void_ids(book, count);
 }
 
 OperatorResult ClearingLedger::result_of(Disposition disposition) const {
-  const LedgerCounters& counters = state().counters();
-  return {.disposition = disposition, .position = counters.journal_size, .next_serial = counters.next_serial};
+  return {.disposition = disposition,
+          .position = state().next_position(),
+          .next_serial = state().counters().next_serial};
 }
 
 // If it was executed, the position is its last entry's.

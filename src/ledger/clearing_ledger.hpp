@@ -34,9 +34,9 @@ class ClearingLedger {
   // and neither attest nor store anything of that block.
   bool is_runnable() const { return state().counters().version <= newest_ledger_version; }
 
-  // For `recover`, which may have lost ids that callers were told. Each book's next id becomes the time in
-  // microseconds, or rises by that much if it is beyond. The time is no earlier than the last entry's.
-  void skip_lost_ids(Time time);
+  // For `recover`, which may have lost numbers that callers were told: see numbering.hpp. The entries get
+  // `time`, which is no earlier than the last one's.
+  void skip_lost_numbers(Time time, Time date);
 
   // See EntryWriter.
   Bytes take_entries(Bytes spare = {}) { return writer_.take_entries(std::move(spare)); }
@@ -66,7 +66,9 @@ class ClearingLedger {
   ClearingLedger(LedgerState state, const BlockSeed& seed, TableOf<Reply> replies);
 
   void execute(const Call& call, GatewayId signer, Reply reply, CallResult& result);
-  void skip_lost_ids_of(BookId book);
+  void skip_lost_ids_of(BookId book, Time date);
+  // More were due than a block may end. No verdict or reading may count them as open.
+  bool has_due_holds() const { return state().due_hold(time()).has_value(); }
   OperatorResult result_of(Disposition disposition) const;
   OperatorResult result_of_writing(Disposition disposition) const;
 

@@ -41,7 +41,7 @@ void EntryWriter::write_call(GatewayId signer, const Call& call, CallResult& res
   const auto count = static_cast<u16>(call.operations.size());
   result.disposition = Disposition::executed;
   result.id = book.last_id + 1;
-  result.position = state_.counters().journal_size;
+  result.position = state_.next_position();
   result.count = count;
   result.time = time_;
 
@@ -106,6 +106,7 @@ Disposition EntryWriter::stop(const SuspendMember& action) {
   if (member->resumptions != action.resumptions) return Disposition::undone;
   Entry entry = blank();
   entry.first_member = action.member;
+  entry.amount = action.renews + 1;  // 0 for none
   entry.tail = tail::Suspension{action.member};
   write(entry);
   return Disposition::executed;
@@ -117,17 +118,19 @@ Disposition EntryWriter::stop(const StopGateway& action) {
   // A numbered revocation is not enough: an admission with a later serial may have been signed already.
   if (book.stopped && book.last_stop != action.renews) return Disposition::already;
   if (book.admissions != action.admissions) return Disposition::undone;
+  const auto write_stop_of = [&](GatewayId gateway) {
+    Entry entry = blank();
+    judge(state_, RevokeGateway{gateway}, entry);
+    entry.amount = action.renews + 1;
+    entry.tail = tail::Revocation{gateway, book.key,
+                                  gateway != action.gateway ? std::optional(action.gateway) : std::nullopt};
+    write(entry);
+  };
   for (const GatewayId other : state_.holders_of(book.key)) {
     if (other != action.gateway && state_.books()[other].key == book.key) write_stop_of(other);
   }
   write_stop_of(action.gateway);
   return Disposition::executed;
-}
-
-void EntryWriter::write_stop_of(GatewayId gateway) {
-  Entry entry = blank();
-  judge(state_, RevokeGateway{gateway}, entry);
-  write(entry);
 }
 
 Disposition EntryWriter::close_window(WindowNumber window) {
@@ -149,13 +152,22 @@ Disposition EntryWriter::close_window(WindowNumber window) {
 
 void EntryWriter::expire_holds() {
   for (std::size_t count = 0; count < limits::expiries_per_block; ++count) {
-    const auto hold = state_.holds().lowest(HoldRow::queue());
-    if (!hold || !hold->is_due(state_.counters().era, time_)) return;
+    const auto hold = state_.due_hold(time_);
+    if (!hold) return;
     Entry entry = blank();
     name_parties(state_, *hold, std::nullopt, entry);
     entry.tail = tail::Expiry{hold->position};
     write(entry);
   }
+}
+
+void EntryWriter::write_recovery(Time date) {
+  KEELHOLD_ASSERT(is_date(date));
+  Entry entry = blank();
+  entry.amount = leap_target(state_.next_position(), entry_mark(date));
+  entry.credit = leap_target(state_.accounts().next(), account_mark(date));
+  entry.tail = tail::Recovery{date};
+  write(entry);
 }
 
 void EntryWriter::void_ids(BookId book, u64 count) {

@@ -23,11 +23,11 @@ class EntryWriter {
   Entry write_numbered(const NumberedAction& action, Time agreed);
   // Each of the next two writes nothing unless it returns `executed`.
   Disposition write_stop(const StopAction& action);
-  // One of the entries of a stop command, for a gateway that exists.
-  void write_stop_of(GatewayId gateway);
   Disposition close_window(WindowNumber window);
   // Up to limits::expiries_per_block, earliest first.
   void expire_holds();
+  // Makes positions and account numbers leap to the marks of that date.
+  void write_recovery(Time date);
   // The next `count` ids of a book that exists.
   void void_ids(BookId book, u64 count);
 

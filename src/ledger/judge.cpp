@@ -64,7 +64,7 @@ class OperationJudge {
 
   Verdict operator()(const ReturnPayment& payment) {
     const ReturnDetails& claim = payment.details;
-    if (claim.original >= state_.counters().journal_size) return Verdict::invalid;
+    if (claim.original >= state_.next_position()) return Verdict::invalid;
     if (!is_date(claim.original_time) || claim.original_time > entry_.time) return Verdict::invalid;
     const auto row = state_.returns().find({caller_, claim.original});
     const bool has_row = row && !row->has_lapsed(entry_.time);
@@ -76,12 +76,12 @@ class OperationJudge {
     if (opening.count == 0 || opening.count > limits::accounts_per_operation) return Verdict::invalid;
     if (member_.accounts + opening.count > member_.max_accounts) return Verdict::exceeds_quota;
     if (state_.accounts().size() + opening.count > limits::accounts) return Verdict::exceeds_quota;
-    entry_.credit = state_.accounts().size();
+    entry_.credit = state_.accounts().next();
     return Verdict::ok;
   }
 
   Verdict operator()(const SetAccountState& change) const {
-    if (change.account >= state_.accounts().size()) return Verdict::invalid;
+    if (!state_.accounts().has(change.account)) return Verdict::invalid;
     const AccountRow row = account(change.account);
     if (row.member != caller_) return Verdict::forbidden;
     if (change.state == AccountState::closed && row.balance != 0) return Verdict::not_empty;
@@ -99,7 +99,8 @@ class OperationJudge {
 
   // The reasons that concern the payee come last, so that they tell the caller least.
   Verdict judge_payment(const PaymentTerms& terms) {
-    if (std::max(entry_.debit, entry_.credit) >= state_.accounts().size()) return Verdict::invalid;
+    if (!state_.accounts().has(entry_.debit) || !state_.accounts().has(entry_.credit))
+      return Verdict::invalid;
     if (entry_.amount == 0 || entry_.debit == entry_.credit || !terms.is_valid) return Verdict::invalid;
     const AccountRow debit = account(entry_.debit);
     const AccountRow credit = account(entry_.credit);
@@ -129,7 +130,7 @@ class OperationJudge {
   // Another member's hold is told apart from none by nothing.
   std::optional<HoldRow> open_hold(Position position) const {
     const auto hold = state_.holds().find(position);
-    if (!hold || hold->is_due(state_.counters().era, entry_.time)) return std::nullopt;
+    if (!hold) return std::nullopt;
     if (account(hold->debit).member != caller_ && account(hold->credit).member != caller_)
       return std::nullopt;
     return hold;

@@ -12,7 +12,7 @@ namespace keelhold {
 // Puts into the entry what was sent, which is all that a decline holds. `caller` is the member.
 void describe(const CallOperation& operation, MemberId caller, Entry& entry);
 
-// Gives a described operation its verdict, and if that is `ok`, what the ledger adds.
+// Gives a described operation its verdict, and if that is `ok`, what the ledger adds. No hold is due.
 void judge(const LedgerState& state, MemberIndex caller, const CallOperation& operation, Entry& entry);
 
 // The verdict is `ok` or `invalid`.

@@ -16,7 +16,7 @@ class ActionJudge {
     entry_.reference = action.reference;
     if (action.count == 0 || action.count > limits::accounts_per_order) return false;
     if (accounts() + action.count > limits::accounts || !is_member(action.institution)) return false;
-    entry_.credit = accounts();
+    entry_.credit = state_.accounts().next();
     return concerns(action.institution);
   }
 
@@ -42,6 +42,10 @@ class ActionJudge {
     entry_.tail = tail::Admission{action.gateway, action.institution, action.key};
     entry_.amount = stop + 1;  // 0 for none
     if (stop != (action.gateway < books() ? state_.books()[action.gateway].last_stop : no_position))
+      return false;
+    // It may have been signed before its key was stopped, under any number.
+    if (const auto of_key = state_.last_stop_of(action.key);
+        of_key && (stop == no_position || stop < *of_key))
       return false;
     if (action.gateway > books() || action.gateway >= limits::gateways) return false;
     // A gateway may read its book, so it must never pass to another member.
@@ -98,7 +102,7 @@ class ActionJudge {
   bool takes_amount(const Action& action) {
     entry_.amount = action.amount;
     entry_.reference = action.reference;
-    return action.account < accounts() && action.amount > 0;
+    return state_.accounts().has(action.account) && action.amount > 0;
   }
 
   bool concerns(MemberId member) {

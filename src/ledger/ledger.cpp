@@ -45,7 +45,7 @@ Snapshot Ledger::snapshot() {
 }
 
 std::optional<MemberId> Ledger::owner(AccountId account) const {
-  if (account >= state().accounts().size()) return std::nullopt;
+  if (!state().accounts().has(account)) return std::nullopt;
   return state().owner_of(account).id;
 }
 

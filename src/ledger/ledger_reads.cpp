@@ -27,7 +27,7 @@ std::optional<WindowState> state_of(const LedgerState& state, WindowNumber windo
 }
 
 ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadBalance& read) {
-  if (read.account >= state.accounts().size()) return DeclinedRead{Verdict::invalid};
+  if (!state.accounts().has(read.account)) return DeclinedRead{Verdict::invalid};
   const AccountRow account = state.accounts()[read.account];
   if (account.member != asker) return DeclinedRead{Verdict::forbidden};
   return BalanceReading{account.balance, account.reserved, account.state, account.newest_entry};
@@ -41,10 +41,9 @@ ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadBook& r
   if (read.book >= state.books().size()) return DeclinedRead{Verdict::invalid};
   if (!may_use_book(state, asker, read.book)) return DeclinedRead{Verdict::forbidden};
   const BookRow book = state.books()[read.book];
-  return BookReading{book.last_id,           book.dropped_to,
-                     book.format1,           state.counters().format1_ended,
-                     book.admissions,        state.counters().block_set_back_from,
-                     state.counters().reused};
+  return BookReading{book.last_id,    book.dropped_to,
+                     book.format1,    state.counters().format1_ended,
+                     book.admissions, state.counters().block_set_back_from};
 }
 
 ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadWindow& read) {

@@ -59,6 +59,8 @@ bool LedgerReplay::redo(const Entry& entry) {
       return !writer_.entries().empty();
     case EntryType::void_ids:
       return redo_void_ids(entry);
+    case EntryType::recovery:
+      return redo_recovery(std::get<tail::Recovery>(entry.tail).date);
     case EntryType::window:
     case EntryType::window_closed:
       return writer_.close_window(writer_.state().open_window()) == Disposition::executed;
@@ -94,6 +96,7 @@ bool LedgerReplay::redo_call(const Entry& entry) {
   if (!is_well_formed(call_) || !state.gateway(side.signer)) return false;
   if (!may_use_book(state, state.books()[side.signer].member, side.book)) return false;
   if (state.ring().slot_of(side.book, side.key)) return false;
+  if (state.due_hold(entry.time)) return false;
   writer_.write_call(side.signer, call_, result_);
   call_.operations.clear();
   return true;
@@ -102,24 +105,31 @@ bool LedgerReplay::redo_call(const Entry& entry) {
 bool LedgerReplay::redo_void_ids(const Entry& entry) {
   const auto& books = writer_.state().books();
   if (entry.first.book >= books.size() || entry.amount == 0) return false;
-  if (entry.amount > BookRow::max_id - std::min(BookRow::max_id, books[entry.first.book].last_id))
+  if (entry.amount > max_leap_target - std::min(max_leap_target, books[entry.first.book].last_id))
     return false;
   writer_.void_ids(entry.first.book, entry.amount);
   return true;
 }
 
-bool LedgerReplay::redo_revocation(const Entry& entry) {
-  const GatewayId gateway = std::get<tail::Revocation>(entry.tail).gateway;
-  if (entry.first.id != 0) return redo_numbered(RevokeGateway{gateway}, entry.time);
-  if (gateway >= writer_.state().books().size()) return false;
-  writer_.write_stop_of(gateway);
+bool LedgerReplay::redo_recovery(Time date) {
+  if (!is_date(date)) return false;
+  writer_.write_recovery(date);
   return true;
+}
+
+bool LedgerReplay::redo_revocation(const Entry& entry) {
+  const auto& revoked = std::get<tail::Revocation>(entry.tail);
+  if (entry.first.id != 0) return redo_numbered(RevokeGateway{revoked.gateway}, entry.time);
+  const GatewayId named = revoked.along_with.value_or(revoked.gateway);
+  const auto& books = writer_.state().books();
+  return named < books.size() && writer_.write_stop(StopGateway{named, books[named].admissions,
+                                                                entry.amount - 1}) == Disposition::executed;
 }
 
 bool LedgerReplay::redo_suspension(const Entry& entry) {
   const MemberRow* member = writer_.state().find_member(std::get<tail::Suspension>(entry.tail).member);
   return member != nullptr && writer_.write_stop(SuspendMember{member->id, member->resumptions,
-                                                               member->suspension}) == Disposition::executed;
+                                                               entry.amount - 1}) == Disposition::executed;
 }
 
 bool LedgerReplay::redo_numbered(const NumberedAction& action, Time agreed) {

@@ -14,7 +14,7 @@ class LedgerReplay {
   // One whole format 3 entry, for the next position. After a failure the replay is of no further use.
   Expected<> add(ByteView entry);
 
-  // The entries so far do not end within a call, the closing of a window, or a block's expiries.
+  // The entries so far do not end within a call, a stop, the closing of a window, or a block's expiries.
   bool is_at_boundary() const { return given_.empty(); }
   // Only at a boundary.
   LedgerState finish() &&;
@@ -23,6 +23,7 @@ class LedgerReplay {
   bool redo(const Entry& entry);
   bool redo_call(const Entry& entry);
   bool redo_void_ids(const Entry& entry);
+  bool redo_recovery(Time date);
   bool redo_revocation(const Entry& entry);
   bool redo_suspension(const Entry& entry);
   bool redo_numbered(const NumberedAction& action, Time agreed);

@@ -35,9 +35,9 @@ Expected<LedgerState> LedgerState::from(const Format1State& old, const CallRing:
   for (AccountId number = 0; number < old.accounts; ++number) {
     const Format1Account account = old.account(number);
     state.counters_.money += account.balance;
-    state.accounts_.push_back({.balance = account.balance,
-                               .newest_entry = account.newest_entry,
-                               .member = state.member_indexes_.at(account.institution)});
+    state.accounts_.rows.push_back({.balance = account.balance,
+                                    .newest_entry = account.newest_entry,
+                                    .member = state.member_indexes_.at(account.institution)});
   }
   for (const Format1Gateway& gateway : old.gateways) {
     state.add_book({.key = gateway.key,
@@ -78,6 +78,17 @@ std::vector<GatewayId> LedgerState::holders_of(const PublicKey& key) const {
        ++next)
     holders.push_back(next->second);
   return holders;
+}
+
+std::optional<Position> LedgerState::last_stop_of(const PublicKey& key) const {
+  const auto found = last_stops_.find(key);
+  if (found == last_stops_.end()) return std::nullopt;
+  return found->second;
+}
+
+std::optional<HoldRow> LedgerState::due_hold(Time now) const {
+  const auto hold = holds_.lowest(HoldRow::queue());
+  return hold && hold->is_due(counters_.era, now) ? hold : std::nullopt;
 }
 
 std::optional<GatewayId> LedgerState::find_key(const FindKey& query) const {

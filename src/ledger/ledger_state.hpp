@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "ledger/account_table.hpp"
 #include "ledger/call_ring.hpp"
 #include "ledger/format1_state.hpp"
 #include "ledger/indexed_table.hpp"
@@ -28,9 +29,8 @@ struct LedgerCounters {
   Time format1_ended;
   // As `set_back_from`, but blocks with no entry count too, since gateways have seen their times.
   Time block_set_back_from;
-  // A recovery has made ids leap. It may have lost whole books too, so a new book's ids leap as well.
-  bool has_lost_ids = false;
-  ReusedNumbers reused;
+  // Of the last `recovery` entry. That may have lost whole books too, so a new book's ids leap as well.
+  std::optional<Time> recovery_date;
 };
 
 // Accounts, members, books, holds, returns and windows: a pure function of the entries applied. It decides
@@ -56,7 +56,8 @@ class LedgerState {
   void share_into(Snapshot& snapshot);
 
   const LedgerCounters& counters() const { return counters_; }
-  const TableOf<AccountRow>& accounts() const { return accounts_; }
+  const Numbering& positions() const { return positions_; }
+  const AccountTable& accounts() const { return accounts_; }
   const std::vector<MemberRow>& members() const { return members_; }
   const TableOf<BookRow>& books() const { return books_; }
   const IndexedTable<HoldRow>& holds() const { return holds_; }
@@ -64,6 +65,9 @@ class LedgerState {
   const TableOf<WindowRow>& closed_windows() const { return windows_; }  // window n is row n - 1
   const CallRing& ring() const { return ring_; }
 
+  Position next_position() const { return positions_.number_of(counters_.journal_size); }
+  // The first to expire, if it is due.
+  std::optional<HoldRow> due_hold(Time now) const;
   WindowNumber open_window() const { return windows_.size() + 1; }
   std::optional<MemberIndex> index_of(MemberId member) const;
   // Null if unknown. Valid until the next apply().
@@ -74,6 +78,8 @@ class LedgerState {
   std::optional<AdmittedGateway> gateway(GatewayId gateway) const;
   // Those that have it, or had it, lowest first.
   std::vector<GatewayId> holders_of(const PublicKey& key) const;
+  // The last entry in which a stop command revoked a gateway that had this key.
+  std::optional<Position> last_stop_of(const PublicKey& key) const;
   std::optional<GatewayId> find_key(const FindKey& query) const;
   // The member's lapsed row that a return would drop after `skip` others.
   std::optional<ReturnRow> lapsed_return(MemberIndex member, Time now, std::size_t skip = 0) const;
@@ -101,7 +107,8 @@ class LedgerState {
   Expected<> check_books() const;
 
   LedgerCounters counters_;
-  TableOf<AccountRow> accounts_;
+  Numbering positions_;
+  AccountTable accounts_;
   // Few, and written by nearly every entry. So they are plain rows, which a snapshot encodes.
   std::vector<MemberRow> members_;
   boost::unordered_flat_map<MemberId, MemberIndex> member_indexes_;
@@ -110,6 +117,8 @@ class LedgerState {
   TableOf<FormerKeyRow> former_keys_;
   // Over those two tables: each gateway that has the key, or had it.
   std::set<std::pair<PublicKey, GatewayId>> key_holders_;
+  TableOf<StoppedKeyRow> stopped_keys_;
+  std::map<PublicKey, Position> last_stops_;  // over that table
   IndexedTable<HoldRow> holds_;
   IndexedTable<ReturnRow> returns_;
   TableOf<WindowRow> windows_;

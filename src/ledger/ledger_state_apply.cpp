@@ -18,7 +18,11 @@ void update(Table& table, u64 index, const Change& change) {
 class LedgerState::Applier {
  public:
   Applier(LedgerState& state, const Entry& entry)
-      : state_(state), counters_(state.counters_), entry_(entry), position_(state.counters_.journal_size) {}
+      : state_(state),
+        counters_(state.counters_),
+        entry_(entry),
+        index_(state.counters_.journal_size),
+        position_(state.next_position()) {}
 
   void apply() {
     // A decline too, or a member whose quota is full of lapsed rows could never drop one.
@@ -28,8 +32,6 @@ class LedgerState::Applier {
     if (entry_.first.ends_call()) end_call();
     if (!ids_used() && entry_.first.id != 0) ++counters_.next_serial;
     counters_.last_time = entry_.time;
-    if (counters_.has_lost_ids && counters_.reused.since == Time{} && entry_.type() != EntryType::void_ids)
-      counters_.reused.since = entry_.time;
     ++counters_.journal_size;
   }
 
@@ -37,7 +39,7 @@ class LedgerState::Applier {
     --counters_.journal_size;
     count_in_feeds(-1);
     if (entry_.type() == EntryType::hold) {
-      end_hold(counters_.journal_size);
+      end_hold(state_.next_position());
     } else {
       pay(-1, entry_.first.previous, entry_.second.previous);
     }
@@ -76,7 +78,7 @@ class LedgerState::Applier {
 
   void operator()(const tail::Opening& /*tail*/) {
     const AccountRow empty{.member = first_index()};
-    for (u64 opened = 0; opened < entry_.amount; ++opened) state_.accounts_.push_back(empty);
+    for (u64 opened = 0; opened < entry_.amount; ++opened) state_.accounts_.rows.push_back(empty);
     if (entry_.first.is_of_call()) first_member().accounts += entry_.amount;
   }
 
@@ -88,20 +90,15 @@ class LedgerState::Applier {
 
   void operator()(const tail::VoidIds& /*tail*/) {
     update(state_.books_, entry_.first.book, [&](BookRow& book) { book.last_id += entry_.amount; });
-    counters_.has_lost_ids = true;
-    // Each recovery begins with this book.
-    if (entry_.first.book != 0) return;
-    if (!counters_.reused.matter_at(entry_.time)) counters_.reused = {position_, state_.accounts_.size()};
-    counters_.reused.since = {};
   }
 
   void operator()(const tail::Funding& /*tail*/) {
-    post(entry_.credit, entry_.amount, position_).totals.funded += entry_.amount;
+    post(entry_.credit, entry_.amount, index_).totals.funded += entry_.amount;
     counters_.money += entry_.amount;
   }
 
   void operator()(const tail::Defunding& /*tail*/) {
-    post(entry_.debit, -entry_.amount, position_).totals.defunded += entry_.amount;
+    post(entry_.debit, -entry_.amount, index_).totals.defunded += entry_.amount;
     counters_.money -= entry_.amount;
   }
 
@@ -125,6 +122,8 @@ class LedgerState::Applier {
       if (entry_.first.id != 0) return;
       book.last_stop = position_;
       book.stopped = true;
+      state_.stopped_keys_.push_back({book.key, position_});
+      state_.last_stops_[book.key] = position_;
     });
   }
 
@@ -177,6 +176,12 @@ class LedgerState::Applier {
 
   void operator()(const tail::Version& tail) { counters_.version = tail.version; }
 
+  void operator()(const tail::Recovery& tail) {
+    state_.positions_.leaps.push_back({index_, entry_.amount});
+    state_.accounts_.numbers.leaps.push_back({state_.accounts_.size(), entry_.credit});
+    counters_.recovery_date = tail.date;
+  }
+
  private:
   MemberIndex first_index() const { return state_.member_indexes_.at(*entry_.first_member); }
   MemberRow& first_member() const { return state_.members_[first_index()]; }
@@ -216,7 +221,7 @@ class LedgerState::Applier {
     });
   }
 
-  void pay() { pay(1, position_, position_); }
+  void pay() { pay(1, index_, index_); }
   void end_hold(Position hold) { reserve(state_.holds_.erase(hold), -1); }
 
   // Adds `change`, modulo 2^64, to the balance. Returns the account's member.
@@ -252,6 +257,7 @@ class LedgerState::Applier {
   LedgerState& state_;
   LedgerCounters& counters_;
   const Entry& entry_;
+  u64 index_;
   Position position_;
 };
 

@@ -18,6 +18,9 @@ struct Contents {
   u64 calls = 0;
   u64 ring_capacity = 0;
   u64 former_keys = 0;
+  u64 stopped_keys = 0;
+  Numbering positions;
+  Numbering account_numbers;
 };
 
 // Far beyond any real count, and far enough from the end of the range that nothing overflows.
@@ -33,6 +36,9 @@ bool is_sound(const Contents& contents) {
   return counters.version >= first_ledger_version && counters.journal_size < largest_count &&
          counters.next_serial > 0 && counters.next_serial - 1 <= counters.journal_size &&
          counters.era < counters.next_serial && contents.calls <= counters.journal_size &&
+         contents.positions.is_sound(counters.journal_size) &&
+         contents.account_numbers.is_sound(contents.accounts) &&
+         is_date(counters.recovery_date.value_or(Time{})) &&
          counters.settled_windows <= contents.closed_windows &&
          contents.closed_windows - counters.settled_windows <= limits::unsettled_windows;
 }
@@ -56,7 +62,9 @@ Expected<LedgerState> LedgerState::restore(UnreadPages& unread, const IndexSeed&
   KEELHOLD_TRY(contents);
   LedgerState state;
   state.counters_ = contents->counters;
-  KEELHOLD_TRY(restore_into(state.accounts_, contents->accounts, unread));
+  state.positions_ = contents->positions;
+  state.accounts_.numbers = contents->account_numbers;
+  KEELHOLD_TRY(restore_into(state.accounts_.rows, contents->accounts, unread));
   TableOf<MemberRow> members;
   KEELHOLD_TRY(restore_into(members, contents->members, unread));
   for (u64 index = 0; index < members.size(); ++index) {
@@ -70,6 +78,7 @@ Expected<LedgerState> LedgerState::restore(UnreadPages& unread, const IndexSeed&
   KEELHOLD_TRY(
       restore_into(state.ring_, contents->calls, unread, CallRing::Shape{contents->ring_capacity, seed}));
   KEELHOLD_TRY(restore_into(state.former_keys_, contents->former_keys, unread));
+  KEELHOLD_TRY(restore_into(state.stopped_keys_, contents->stopped_keys, unread));
   KEELHOLD_TRY(state.index_keys());
   KEELHOLD_TRY(state.check_accounts());
   KEELHOLD_TRY(state.check_holds());
@@ -88,8 +97,11 @@ void LedgerState::share_into(Snapshot& snapshot) {
                                                                    .closed_windows = windows_.size(),
                                                                    .calls = ring_.calls(),
                                                                    .ring_capacity = ring_.capacity(),
-                                                                   .former_keys = former_keys_.size()})));
-  accounts_.share_into(snapshot);
+                                                                   .former_keys = former_keys_.size(),
+                                                                   .stopped_keys = stopped_keys_.size(),
+                                                                   .positions = positions_,
+                                                                   .account_numbers = accounts_.numbers})));
+  accounts_.rows.share_into(snapshot);
   TableOf<MemberRow> members;
   for (const MemberRow& row : members_) members.push_back(row);
   members.share_into(snapshot);
@@ -100,6 +112,7 @@ void LedgerState::share_into(Snapshot& snapshot) {
   windows_.share_into(snapshot);
   ring_.share_into(snapshot);
   former_keys_.share_into(snapshot);
+  stopped_keys_.share_into(snapshot);
 }
 
 Expected<> LedgerState::index_keys() {
@@ -109,6 +122,10 @@ Expected<> LedgerState::index_keys() {
     if (former.gateway >= books_.size()) return failure("a former key has no gateway");
     index_key(former.key, former.gateway);
   }
+  for (u64 place = 0; place < stopped_keys_.size(); ++place) {
+    const StoppedKeyRow stopped = stopped_keys_[place];
+    last_stops_[stopped.key] = stopped.stop;
+  }
   return {};
 }
 
@@ -116,7 +133,8 @@ Expected<> LedgerState::check_accounts() const {
   if (counters_.money > limits::money) return failure("the ledger holds too much money");
   Amount unaccounted = counters_.money;
   Amount reserved = 0;
-  for (AccountId number = 0; number < accounts_.size(); ++number) {
+  for (u64 index = 0; index < accounts_.size(); ++index) {
+    const AccountId number = accounts_.numbers.number_of(index);
     const AccountRow account = accounts_[number];
     if (account.balance > unaccounted) return failure("the balances add up to more than the money");
     unaccounted -= account.balance;
@@ -139,7 +157,7 @@ Expected<> LedgerState::check_holds() const {
   boost::unordered_flat_map<AccountId, Amount> held;
   for (u64 place = 0; place < holds_.size(); ++place) {
     const HoldRow hold = holds_[place];
-    if (std::max(hold.debit, hold.credit) >= accounts_.size() || hold.position >= counters_.journal_size) {
+    if (!accounts_.has(hold.debit) || !accounts_.has(hold.credit) || hold.position >= next_position()) {
       return failure("the hold at position {} is impossible", hold.position);
     }
     held[hold.debit] += hold.amount;
@@ -176,7 +194,7 @@ Expected<> LedgerState::check_books() const {
   for (BookId number = 0; number < books_.size(); ++number) {
     const BookRow book = books_[number];
     if (book.member >= members_.size() || book.dropped_to > book.last_id ||
-        book.last_id > BookRow::max_id + counters_.journal_size) {
+        book.last_id > max_leap_target + counters_.journal_size) {
       return failure("book {} is impossible", number);
     }
   }

@@ -27,7 +27,7 @@ struct AccountRow {
 
   Amount balance = 0;
   Amount reserved = 0;                  // by holds; never above the balance
-  Position newest_entry = no_position;  // that moved money here
+  Position newest_entry = no_position;  // the index of the last that moved money here
   MemberIndex member = 0;
   AccountState state = AccountState::active;
 
@@ -62,8 +62,6 @@ struct MemberRow {
 // A gateway, and the book of the same number. Revoking the gateway leaves the book to its siblings.
 struct BookRow {
   static constexpr std::size_t encoded_bytes = 95;
-  // Ids leap no further, which leaves one for every entry that there can be. Format 1 let them leap to 2^63.
-  static constexpr TransferId max_id = TransferId{3} << 62;
 
   PublicKey key{};
   MemberIndex member = 0;
@@ -85,6 +83,14 @@ struct FormerKeyRow {
 
   PublicKey key{};
   GatewayId gateway = 0;
+};
+
+// A key that a stop command has revoked.
+struct StoppedKeyRow {
+  static constexpr std::size_t encoded_bytes = 40;
+
+  PublicKey key{};
+  Position stop = 0;
 };
 
 struct HoldRow {

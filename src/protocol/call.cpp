@@ -71,6 +71,7 @@ std::optional<CallOperation> operation_of(const Entry& entry) {
     case EntryType::window_settled:
     case EntryType::set_time:
     case EntryType::version:
+    case EntryType::recovery:
       break;
   }
   return std::nullopt;

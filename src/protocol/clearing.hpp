@@ -32,7 +32,8 @@ inline constexpr std::size_t end_to_end_id_characters = 35;
 inline constexpr std::size_t remittance_characters = 140;
 inline constexpr std::chrono::seconds max_hold_timeout = std::chrono::days{30};
 inline constexpr std::chrono::seconds return_period = std::chrono::days{30};
-inline constexpr std::size_t expiries_per_block = 1024;
+// More than a member's first quota, so that one member's holds defer nobody's commands.
+inline constexpr std::size_t expiries_per_block = 16'384;
 inline constexpr std::size_t members = 65'536;
 inline constexpr u64 unsettled_windows = 32;
 inline constexpr u64 remembered_calls = u64{1} << 18;

@@ -22,9 +22,10 @@ enum class Disposition : u8 {
   already,          // its target is stopped, or its window closed
   undone,           // its target has been resumed or admitted since it was signed
   invalid,          // its target is unknown
+  deferred,         // holds that are due still reserve money, until a later block: send it again
 };
 constexpr Disposition highest(Disposition /*disposition*/) {
-  return Disposition::invalid;
+  return Disposition::deferred;
 }
 
 std::string_view to_string(Disposition disposition);
@@ -67,7 +68,7 @@ struct BalanceReading {
   Amount balance = 0;  // what is reserved is part of it
   Amount reserved = 0;
   AccountState state = AccountState::active;
-  Position newest_entry = no_position;  // where the statement starts
+  Position newest_entry = no_position;  // the index at which the statement starts
 
   bool operator==(const BalanceReading&) const = default;
 };
@@ -94,23 +95,6 @@ struct Format1Book {
   bool operator==(const Format1Book&) const = default;
 };
 
-// After a recovery that may have lost entries. Ids leap, but positions and accounts go on from where the
-// surviving journal ends, so those that callers were told may now name something else.
-struct ReusedNumbers {
-  // No key from before a loss is retried for longer.
-  static constexpr Duration lifetime = std::chrono::days{31};
-
-  Position first_position = no_position;  // with no such recovery
-  AccountId first_account = 0;
-  Time since;  // of the first entry after the recovery, or zero until there is one
-
-  bool operator==(const ReusedNumbers&) const = default;
-
-  bool matter_at(Time time) const {
-    return first_position != no_position && (since == Time{} || time - lifetime < since);
-  }
-};
-
 struct BookReading {
   TransferId last_id = 0;
   TransferId dropped_to = 0;  // the ledger remembers the keys of all ids above this
@@ -118,7 +102,6 @@ struct BookReading {
   Time format1_ended;
   u64 admissions = 0;  // of the gateway whose number the book has
   Time set_back_from;  // the latest time from which operators have set the ledger back
-  ReusedNumbers reused;
 
   bool operator==(const BookReading&) const = default;
 };
@@ -144,7 +127,7 @@ struct GatewayResult {
   // `executed`, with a result for each call and read; or not_admitted, too_early or malformed, with none.
   Disposition disposition = Disposition::executed;
   u64 admissions = 0;     // the signer's, unless it is not admitted
-  Position position = 0;  // the journal's size after the calls: the reads saw the entries below this
+  Position position = 0;  // the next one after the calls: the reads saw the entries below this
   std::vector<CallResult> calls;
   std::vector<ReadResult> reads;
 
@@ -185,7 +168,7 @@ struct GatewayReport {
 struct OperatorResult {
   Disposition disposition = Disposition::executed;
   Verdict verdict = Verdict::ok;  // if it was executed
-  Position position = 0;          // of its entry; if it wrote none, the journal's size
+  Position position = 0;          // of its entry; if it wrote none, the next
   u64 next_serial = 0;
   AccountId first_account = 0;  // of an `ok` opening
   std::variant<std::monostate, WindowReport, MemberReading, GatewayReport> report;

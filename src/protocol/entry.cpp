@@ -47,7 +47,7 @@ std::string_view to_string(EntryType type) {
       {"transfer",  "hold",          "capture",        "void",     "expiry",     "return",
        "opening",   "account_state", "cancellation",   "void_ids", "funding",    "defunding",
        "admission", "revocation",    "member_added",   "limits",   "suspension", "resumption",
-       "window",    "window_closed", "window_settled", "set_time", "version"});
+       "window",    "window_closed", "window_settled", "set_time", "version",    "recovery"});
   static_assert(names.size() == std::variant_size_v<EntryTail>);
   return names[static_cast<std::size_t>(type)];
 }
@@ -55,7 +55,7 @@ std::string_view to_string(EntryType type) {
 bool Entry::moves_money() const {
   constexpr std::array moving{EntryType::transfer, EntryType::capture, EntryType::return_payment,
                               EntryType::funding, EntryType::defunding};
-  static_assert(highest(EntryType{}) == EntryType::version, "does the new type move money?");
+  static_assert(highest(EntryType{}) == EntryType::recovery, "does the new type move money?");
   return verdict == Verdict::ok && std::ranges::find(moving, type()) != moving.end();
 }
 

@@ -33,9 +33,10 @@ enum class EntryType : u8 {
   window_settled,
   set_time,
   version,
+  recovery,
 };
 constexpr EntryType highest(EntryType /*type*/) {
-  return EntryType::version;
+  return EntryType::recovery;
 }
 
 // As the feed names it.
@@ -117,8 +118,12 @@ struct Admission {
   bool operator==(const Admission&) const = default;
 };
 
+// In a stop command's entries, `amount` is 1 plus the position that it names as `renews`, or 0 for none.
 struct Revocation {
   GatewayId gateway = 0;
+  // The rest is only for a stop command.
+  PublicKey key{};
+  std::optional<GatewayId> along_with;  // the one that the command names, if that is another
   bool operator==(const Revocation&) const = default;
 };
 
@@ -133,6 +138,7 @@ struct Limits {
   bool operator==(const Limits&) const = default;
 };
 
+// `amount` is as in a Revocation.
 struct Suspension {
   MemberId member = 0;
   bool operator==(const Suspension&) const = default;
@@ -173,6 +179,12 @@ struct Version {
   bool operator==(const Version&) const = default;
 };
 
+// Numbers leap here: see numbering.hpp. `amount` is this entry's position, and `credit` the next account.
+struct Recovery {
+  Time date;
+  bool operator==(const Recovery&) const = default;
+};
+
 }  // namespace tail
 
 // In the order of EntryType. Visit it with one overload for each alternative, or switch on the type with no
@@ -182,10 +194,10 @@ using EntryTail =
                  tail::Opening, tail::State, tail::Cancellation, tail::VoidIds, tail::Funding,
                  tail::Defunding, tail::Admission, tail::Revocation, tail::MemberAdded, tail::Limits,
                  tail::Suspension, tail::Resumption, tail::Window, tail::WindowClosed, tail::WindowSettled,
-                 tail::SetTime, tail::Version>;
+                 tail::SetTime, tail::Version, tail::Recovery>;
 static_assert(std::variant_size_v<EntryTail> == static_cast<std::size_t>(highest(EntryType{})) + 1);
 
-// One leaf of the journal's Merkle tree; its index there is its position.
+// One leaf of the journal's Merkle tree. Its index there is its position, until a recovery makes those leap.
 struct Entry {
   Verdict verdict = Verdict::ok;
   // The first member made the call; with no call, it is the payer or the member concerned. The second is the

@@ -10,8 +10,26 @@ namespace {
 // The gap only has to stop a faulty warden from ending epochs without pause. A long one would hold up the
 // rebuild of a seat that is known to be broken into.
 constexpr Duration handover_gap_max = 10s;
+// What follows a Descent is an optional, so it begins with 0 or 1.
+constexpr u8 renumbering_tag = 2;
 
 }  // namespace
+
+Bytes Renumbering::encoding() const {
+  if (is_empty()) return {};
+  Bytes bytes{renumbering_tag};
+  boost::pfr::for_each_field(*this, [&](const auto& field) { append_encoded(bytes, field); });
+  return bytes;
+}
+
+bool Renumbering::decode_from(codec::Reader& reader) {
+  *this = {};
+  if (reader.at_end() || reader.rest().front() != renumbering_tag) return true;
+  u8 tag = 0;
+  bool is_good = reader.read(tag);
+  boost::pfr::for_each_field(*this, [&](auto& field) { is_good = is_good && reader.read(field); });
+  return is_good && !is_empty();
+}
 
 std::string to_string(const Address& address) {
   if (address.ip.is_v6()) return fmt::format("[{}]:{}", ip_to_string(address.ip), address.port);
@@ -54,11 +72,18 @@ Expected<Cluster> Cluster::from(Genesis genesis, SignedWardenList wardens) {
     return failure("the invented history is too long");
   if (genesis.descent && genesis.descent->proved_size > genesis.descent->journal_size)
     return failure("a recovery cannot prove more entries than it has");
+  if (genesis.descent && !genesis.descent->renumbering.positions.is_sound(genesis.descent->journal_size))
+    return failure("a recovery's positions must rise");
   Cluster cluster(std::move(genesis));
   if (!is_authentic(cluster, wardens))
     return failure("the list of wardens is not signed by this cluster's operators");
   cluster.wardens_ = std::move(wardens);
   return cluster;
+}
+
+const Numbering& Cluster::positions() const {
+  static const Numbering unchanged;
+  return genesis_.descent ? genesis_.descent->renumbering.positions : unchanged;
 }
 
 std::array<u8, 64> Cluster::signed_bytes(const Digest& subject) const {

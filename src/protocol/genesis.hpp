@@ -6,6 +6,7 @@
 #include "base/signature.hpp"
 #include "base/time.hpp"
 #include "protocol/clearing.hpp"
+#include "protocol/numbering.hpp"
 #include "protocol/wardens.hpp"
 
 namespace keelhold {
@@ -99,6 +100,22 @@ constexpr LogFlaw::Kind highest(LogFlaw::Kind /*kind*/) {
   return LogFlaw::Kind::unwitnessed;
 }
 
+// What recoveries have done to a ledger's positions. Until one has made them leap, this is empty and takes no
+// bytes, so a genesis file of an earlier release keeps its id.
+struct Renumbering {
+  Numbering positions;
+  Time date;  // to which the last recovery made numbers leap, if it did
+  // As in Descent, but before that leap, so they follow from the disks alone.
+  Digest journal_root{};
+  Digest ledger{};
+
+  bool operator==(const Renumbering&) const = default;
+
+  bool is_empty() const { return positions.leaps.empty(); }
+  Bytes encoding() const;
+  bool decode_from(codec::Reader& reader);
+};
+
 // Where the ledger of a recovered cluster comes from. The operators who approve its first images sign this
 // too.
 struct Descent {
@@ -113,8 +130,15 @@ struct Descent {
   std::optional<Seat> trusted;  // believed without proof
   std::vector<Seat> accepted;   // whose locks the operators took to be genuine
   std::vector<LogFlaw> flaws;   // in increasing order
+  Renumbering renumbering;
 
   bool operator==(const Descent&) const = default;
+
+  // What every operator finds in the same disks, at any date.
+  const Digest& found_root() const {
+    return renumbering.is_empty() ? journal_root : renumbering.journal_root;
+  }
+  const Digest& found_ledger() const { return renumbering.is_empty() ? ledger : renumbering.ledger; }
 };
 
 // The root of all trust. The genesis file is this value's canonical encoding.
@@ -168,6 +192,8 @@ class Cluster {
   }
   // What the journal holds before the first block: invented, or recovered.
   u64 first_entries() const { return genesis_.descent ? genesis_.descent->journal_size : invented_entries(); }
+  // Entries' positions, by their indexes in the journal.
+  const Numbering& positions() const;
   // The capacity of the first state's ring of calls. Only tests set another, so that it soon turns over.
   u64 remembered_calls() const { return remembered_calls_; }
   void set_remembered_calls(u64 calls) { remembered_calls_ = calls; }

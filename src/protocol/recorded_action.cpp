@@ -17,6 +17,7 @@ std::optional<NumberedAction> recorded_action(const Entry& entry) {
     case EntryType::suspension:
     case EntryType::window:
     case EntryType::window_closed:
+    case EntryType::recovery:
       break;
     case EntryType::revocation:
       return RevokeGateway{std::get<tail::Revocation>(entry.tail).gateway};

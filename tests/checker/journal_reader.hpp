@@ -32,7 +32,8 @@ enum class Type : uint8_t {
   window_closed,
   window_settled,
   set_time,
-  version
+  version,
+  recovery
 };
 enum class AccountState : uint8_t { active, debits_blocked, frozen, closed };
 
@@ -45,6 +46,7 @@ struct Entry {
   uint64_t window = 0;  // 0 in the plain export, and for format 1
   uint64_t member = 0;
   std::optional<uint64_t> related;
+  std::string public_key;
   // A time is in microseconds, a state is an AccountState, `true` is 1, and `none` and `impossible` are -1.
   std::map<std::string, Wide, std::less<>> details;
 

@@ -18,9 +18,8 @@ bool has_same_money(const Transfer& one, const Transfer& other) {
 }  // namespace
 
 Model::Model(const Shape& shape) : shape_(shape), money_(Wide{shape.accounts} * shape.opening_balance) {
-  accounts_.reserve(shape.accounts);
   for (uint64_t account = 0; account < shape.accounts; ++account)
-    accounts_.push_back({shape.opening_balance, 0, static_cast<uint32_t>(account % shape.institutions)});
+    accounts_.open(1, {shape.opening_balance, 0, static_cast<uint32_t>(account % shape.institutions)});
   for (uint64_t id = 0; id < std::min(shape.institutions, max_members); ++id) add_member(id);
   open_with_gateways(shape.gateways);
 }
@@ -35,7 +34,7 @@ void Model::remember_newest(uint64_t account, uint64_t entries) {
 }
 
 Outcome Model::read_outcome(uint64_t gateway, uint64_t account) const {
-  if (account >= accounts_.size()) return invalid;
+  if (!accounts_.has(account)) return invalid;
   return gateway < gateways_.size() && accounts_[account].member == gateways_[gateway].member ? ok
                                                                                               : forbidden;
 }
@@ -56,9 +55,14 @@ Outcome Model::settle(const Entry& entry) {
   require(entry.detail("index") == next_index_, "a call is not whole");
   next_index_ = next_index_ + 1 < entry.detail("count") ? next_index_ + 1 : 0;
   if (is_of_closing) close_window(entry);
-  if (is_of_closing || entry.type == Type::void_ids) return ok;
+  require(stopped_along_.empty() || (entry.type == Type::revocation && entry.detail("serial") == 0),
+          "a stop is not whole");
+  if (entry.type == Type::recovery) recover(entry);
+  if (is_of_closing || entry.type == Type::recovery || entry.type == Type::void_ids) return ok;
   if (entry.type == Type::expiry) return expire(entry);
-  if (entry.type == Type::transfer || entry.transfer.id != 0) return call(entry);
+  const bool is_call = entry.type == Type::transfer || entry.transfer.id != 0;
+  if (is_call || entry.type == Type::defunding) require_none_due();
+  if (is_call) return call(entry);
   return order(entry) ? ok : invalid;
 }
 
@@ -74,13 +78,16 @@ void Model::follow_time(const Entry& entry) {
     }
   } else {
     require(entry.time >= time_, "time goes back");
-    if (entry.time > time_ && entry.type != Type::void_ids) expiries_ = 0;
+    if (entry.time > time_ && entry.type != Type::recovery && entry.type != Type::void_ids) expiries_ = 0;
   }
   time_ = entry.time;
   if (!expiries_) return;
-  if (entry.type != Type::expiry)
-    require(hold_ranks_.empty() || !is_due(*hold_ranks_.begin()), "a hold should have expired");
+  if (entry.type != Type::expiry) require_none_due();
   if (entry.type != Type::expiry || ++*expiries_ == expiries_per_block) expiries_.reset();
+}
+
+void Model::require_none_due() const {
+  require(hold_ranks_.empty() || !is_due(*hold_ranks_.begin()), "a hold should have expired");
 }
 
 Outcome Model::expire(const Entry& entry) {
@@ -163,7 +170,7 @@ Outcome Model::end_hold(const Entry& entry, Member& caller) {
   const bool is_partial = entry.type == Type::capture && entry.detail("whole") == 0;
   if (is_partial && entry.transfer.amount == 0) return invalid;
   const auto found = holds_.find(entry.related.value_or(UINT64_MAX));
-  if (found == holds_.end() || is_due(found->second.rank)) return no_open_hold;
+  if (found == holds_.end()) return no_open_hold;
   Transfer paid = found->second.transfer;
   const bool is_payee = &owner(paid.credit) == &caller;
   if (!is_payee && &owner(paid.debit) != &caller) return no_open_hold;
@@ -210,7 +217,7 @@ void Model::drop_lapsed_returns(Member& member) const {
 
 Outcome Model::judge_accounts(const Transfer& transfer, const Member& caller) {
   const auto& [gateway, id, debit, credit, amount] = transfer;
-  if (std::max(debit, credit) >= accounts_.size() || amount == 0 || debit == credit) return invalid;
+  if (!accounts_.has(debit) || !accounts_.has(credit) || amount == 0 || debit == credit) return invalid;
   return &owner(debit) == &caller ? ok : forbidden;
 }
 
@@ -283,9 +290,9 @@ void Model::note(uint64_t account, uint64_t position, int sign) {
 }
 
 void Model::open_accounts(const Entry& entry) {
-  require(entry.outcome != ok || entry.transfer.credit == accounts_.size(),
+  require(entry.outcome != ok || entry.transfer.credit == accounts_.next(),
           "those are not the next accounts");
-  accounts_.insert(accounts_.end(), entry.transfer.amount, {.member = static_cast<uint32_t>(entry.member)});
+  accounts_.open(entry.transfer.amount, {.member = static_cast<uint32_t>(entry.member)});
 }
 
 }  // namespace checker

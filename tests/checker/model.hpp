@@ -43,10 +43,39 @@ class Model {
     AccountState state = AccountState::active;
   };
 
+  // By their numbers, which leap at a recovery.
+  class Accounts {
+    static auto& run_of(auto& self, uint64_t number) { return *std::prev(self.runs_.upper_bound(number)); }
+    static auto& at(auto& self, uint64_t number) {
+      auto& [first, run] = run_of(self, number);
+      return run[number - first];
+    }
+
+    std::map<uint64_t, std::vector<Account>> runs_{{0, {}}};  // by the first number of each
+    uint64_t size_ = 0;
+
+   public:
+    uint64_t size() const { return size_; }
+    uint64_t next() const { return runs_.rbegin()->first + runs_.rbegin()->second.size(); }
+    bool has(uint64_t number) const {
+      return number - run_of(*this, number).first < run_of(*this, number).second.size();
+    }
+    Account& operator[](uint64_t number) { return at(*this, number); }
+    const Account& operator[](uint64_t number) const { return at(*this, number); }
+    void leap_to(uint64_t number) { runs_[number]; }
+    void open(uint64_t count, const Account& account) {
+      auto& run = runs_.rbegin()->second;
+      run.insert(run.end(), count, account);
+      size_ += count;
+    }
+  };
+
   struct Gateway {
     uint64_t member = 0;
     bool is_revoked = false;
     std::optional<uint64_t> last_stop{};
+    bool is_stopped = false;
+    std::string key{};  // empty until an entry shows it
   };
 
   struct Returned {
@@ -93,6 +122,7 @@ class Model {
 
   void follow_time(const Entry& entry);
   bool is_due(const HoldRank& rank) const { return std::get<0>(rank) < era_ || std::get<1>(rank) <= time_; }
+  void require_none_due() const;
   Outcome expire(const Entry& entry);
   Outcome call(const Entry& entry);
   Outcome linked_operation(const Entry& entry, Member& caller);
@@ -116,19 +146,23 @@ class Model {
   bool order(const Entry& entry);
   bool fund(const Transfer& transfer);
   bool defund(const Transfer& transfer);
-  bool admit(uint64_t gateway, uint64_t member, std::optional<uint64_t> stop);
+  bool admit(uint64_t gateway, const Entry& entry);
+  void stop(uint64_t gateway, const Entry& entry);
+  void recover(const Entry& entry);
   bool settle_window(Wide window);
   void close_window(const Entry& entry);
   void add_member(uint64_t id);
 
   Shape shape_;
-  std::vector<Account> accounts_;
+  Accounts accounts_;
   std::vector<Gateway> gateways_;
   std::unordered_map<uint64_t, Member> members_;
   std::vector<uint64_t> joined_;  // the members, in that order
   std::unordered_map<uint64_t, Past> pasts_;
   std::map<uint64_t, Hold> holds_;
   std::set<HoldRank> hold_ranks_;
+  std::map<std::string, uint64_t> stopped_keys_;
+  std::vector<Entry> stopped_along_;  // by the stop command that is under way
   Wide money_;
   Wide serial_ = 0;
   Wide version_ = 2;

@@ -1,5 +1,6 @@
 // The model's rules for what the operators and their clerk do.
 
+#include <algorithm>
 #include <limits>
 
 #include "model.hpp"
@@ -31,12 +32,12 @@ bool Model::order(const Entry& entry) {
     case Type::defunding:
       return defund(entry.transfer);
     case Type::admission:
-      return member != nullptr && admit(gateway, entry.member, entry.related);
+      return member != nullptr && admit(gateway, entry);
     case Type::revocation:
       require(!is_stop || gateway < gateways_.size(), "it stops nothing");
       if (gateway >= gateways_.size()) return false;
       gateways_[gateway].is_revoked = true;
-      if (is_stop) gateways_[gateway].last_stop = entry.position;
+      if (is_stop) stop(gateway, entry);
       return true;
     case Type::member_added:
       if (member != nullptr || joined_.size() >= max_members) return false;
@@ -51,6 +52,8 @@ bool Model::order(const Entry& entry) {
       return true;
     case Type::suspension:
       if (member == nullptr) throw ImpossibleEntry("it stops nothing");
+      require(!member->suspension || member->suspension == entry.related,
+              "it does not renew the stop in force");
       member->suspension = entry.position;
       return true;
     case Type::resumption:
@@ -72,7 +75,7 @@ bool Model::order(const Entry& entry) {
 
 bool Model::fund(const Transfer& transfer) {
   const auto& [gateway, id, debit, credit, amount] = transfer;
-  if (credit >= accounts_.size() || accounts_[credit].state == AccountState::closed) return false;
+  if (!accounts_.has(credit) || accounts_[credit].state == AccountState::closed) return false;
   if (amount == 0 || money_ + amount > std::numeric_limits<int64_t>::max()) return false;
   accounts_[credit].balance += amount;
   owner(credit).totals.funded += amount;
@@ -82,8 +85,7 @@ bool Model::fund(const Transfer& transfer) {
 
 bool Model::defund(const Transfer& transfer) {
   const auto& [gateway, id, debit, credit, amount] = transfer;
-  if (debit >= accounts_.size() || amount == 0 ||
-      amount > accounts_[debit].balance - accounts_[debit].reserved)
+  if (!accounts_.has(debit) || amount == 0 || amount > accounts_[debit].balance - accounts_[debit].reserved)
     return false;
   accounts_[debit].balance -= amount;
   owner(debit).totals.defunded += amount;
@@ -91,12 +93,46 @@ bool Model::defund(const Transfer& transfer) {
   return true;
 }
 
-bool Model::admit(uint64_t gateway, uint64_t member, std::optional<uint64_t> stop) {
+bool Model::admit(uint64_t gateway, const Entry& entry) {
+  const uint64_t member = entry.member;
+  const std::optional<uint64_t> stop = entry.related;
+  if (stopped_keys_.contains(entry.public_key) && stop < stopped_keys_[entry.public_key]) return false;
   if (stop != (gateway < gateways_.size() ? gateways_[gateway].last_stop : std::nullopt)) return false;
   if (gateway == gateways_.size() && gateway < 1'000'000) gateways_.push_back({member});
   if (gateway >= gateways_.size() || gateways_[gateway].member != member) return false;
-  gateways_[gateway].is_revoked = false;
+  gateways_[gateway].is_revoked = gateways_[gateway].is_stopped = false;
+  gateways_[gateway].key = entry.public_key;
   return true;
+}
+
+void Model::stop(uint64_t gateway, const Entry& entry) {
+  Gateway& stopped = gateways_[gateway];
+  const Wide named = entry.detail("along_with", gateway);
+  require(stopped.key.empty() || stopped.key == entry.public_key, "its gateway has another key");
+  require(named != gateway || !stopped.is_stopped || stopped.last_stop == entry.related,
+          "it does not renew the stop in force");
+  for (const Entry& earlier : stopped_along_) {
+    require(earlier.detail("along_with") == named && earlier.public_key == entry.public_key &&
+                earlier.related == entry.related && (named == gateway || earlier.detail("gateway") < gateway),
+            "it does not fit its stop");
+  }
+  stopped.key = entry.public_key;
+  stopped.is_stopped = true;
+  stopped.last_stop = stopped_keys_[entry.public_key] = entry.position;
+  stopped_along_.push_back(entry);
+  if (named != gateway) return;
+  require(std::ranges::count(gateways_, entry.public_key, &Gateway::key) == std::ssize(stopped_along_),
+          "it spares a gateway with the same key");
+  stopped_along_.clear();
+}
+
+void Model::recover(const Entry& entry) {
+  const Wide mark = entry.detail("date") / 5;
+  const Wide next = accounts_.next();
+  require(entry.position >= entry.detail("date"), "positions do not leap to its date");
+  require(entry.detail("next_account") == (next < mark ? mark : next + mark),
+          "accounts do not leap to its date");
+  accounts_.leap_to(static_cast<uint64_t>(entry.detail("next_account")));
 }
 
 void Model::close_window(const Entry& entry) {

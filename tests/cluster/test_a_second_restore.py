@@ -17,4 +17,4 @@ def test_a_second_restore_from_the_same_segments_repeats_no_id(new_cluster, new_
         cluster.run("recover", "--trust-seat", 0)
         cluster.up()
         ids.append(cluster.transfer(0, 1, 1)["id"])
-    assert ids[1] > ids[0] + 10**12
+    assert ids[1] > ids[0] + 100_000, "they leap by the microseconds between the restores"

@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from keelhold import Gateway, Payment
 
 from harness import PATIENCE_S, stores, wait_until
@@ -13,9 +12,9 @@ SEGMENT = 64
 def pay(cluster, new_gateway, key, count):
     """Returns how many entries the stores then have."""
     gateway = new_gateway(cluster, "--gateway", 0)
-    last = Gateway(gateway.url, book=0, patience=PATIENCE_S).batch(key, count * [Payment(0, 1, 1)])[-1]
+    Gateway(gateway.url, book=0, patience=PATIENCE_S).batch(key, count * [Payment(0, 1, 1)])
     gateway.stop()
-    sealed = (last.position + 1) // SEGMENT
+    sealed = cluster.json("audit")["entries"] // SEGMENT
     wait_until("all is stored", lambda: all(stored_entries(cluster, seat) == sealed * SEGMENT for seat in range(4)))
     return sealed * SEGMENT
 
@@ -44,6 +43,7 @@ def test_segments_that_were_given_up_mislead_neither_audit_nor_recover(new_clust
 
     cluster.up()
     assert pay(cluster, new_gateway, "seals-nothing", 1) == SEGMENT
+    end = cluster.json("balance", 0)["position"]
     cluster.down()
     assert cluster.json("recover", "--examine")["trusted_seat"] is None
 
@@ -52,12 +52,11 @@ def test_segments_that_were_given_up_mislead_neither_audit_nor_recover(new_clust
     cluster.down()
     lose_every_replica(cluster)
     examine = ["recover", "--examine", "--trust-seat", 0]
-    assert cluster.json(*examine)["stores_end"]["position"] >= 70 + cluster.shape.gateways + 1
+    assert cluster.json(*examine)["stores_end"]["position"] >= end
     shutil.rmtree(checkpoints)
-    assert cluster.json(*examine)["stores_end"]["position"] == 70 + cluster.shape.gateways + 1 < stored
+    assert cluster.json(*examine)["stores_end"]["position"] == end and 70 + cluster.shape.gateways + 2 < stored
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W646: lost account numbers are given out again")
 def test_a_lost_account_number_is_not_given_to_another_member(new_cluster, new_gateway):
     cluster = new_cluster(segment_bits=6, doors=0)
     pay(cluster, new_gateway, "kept", SEGMENT)

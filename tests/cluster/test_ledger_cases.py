@@ -49,7 +49,7 @@ TAILS = {
     "funding": record(),
     "defunding": record(),
     "admission": record(gateway=u32, member=u32, key=bytes.fromhex),
-    "revocation": record(gateway=u32),
+    "revocation": record(gateway=u32, key=bytes.fromhex, along_with=optional(u32)),
     "member_added": record(member=u32),
     "limits": record(member=u32, changes=record(net_debit_cap=optional(optional(u64)), max_accounts=optional(u64),
                                                 max_holds=optional(u64), max_returns=optional(u64))),
@@ -60,6 +60,7 @@ TAILS = {
     "window_settled": record(window=u64),
     "set_time": record(not_before=u64),
     "version": record(version=u16),
+    "recovery": record(date=u64),
 }
 FIRST = record(sequence=u64, previous=u64, book=u32, signer=u32, id=u64, key=bytes.fromhex, index=u16, count=u16, atomic=u8)
 SECOND = record(sequence=u64, previous=u64)

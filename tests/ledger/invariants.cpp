@@ -13,29 +13,31 @@ class OwnBooks {
  public:
   explicit OwnBooks(const Opening& opening) : money_(opening.accounts * opening.balance) {
     for (AccountId account = 0; account < opening.accounts; ++account) {
-      accounts_.push_back({static_cast<MemberId>(account % opening.institutions), opening.balance});
+      accounts_[next_account_++] = {static_cast<MemberId>(account % opening.institutions), opening.balance};
     }
   }
 
   Expected<> add(const Entry& entry) {
+    KEELHOLD_TRY(check_order(entry));
     KEELHOLD_TRY(count(entry));
     if (entry.verdict == Verdict::ok) {
       KEELHOLD_TRY(follow_holds(entry));
       KEELHOLD_TRY(follow_money(entry));
+      KEELHOLD_TRY(follow_stops(entry));
       KEELHOLD_TRY(follow_others(entry));
     } else {
       REQUIRE(!entry.second_member && entry.second == SecondSide{} && entry.first.previous == no_position);
     }
     ++position_;
+    ++index_;
     return {};
   }
 
   Expected<> compare(const LedgerState& state) {
     REQUIRE(state.accounts().size() == accounts_.size() && state.holds().size() == holds_.size());
     __int128 money = 0;
-    for (AccountId number = 0; number < accounts_.size(); ++number) {
+    for (const auto& [number, own] : accounts_) {
       const AccountRow row = state.accounts()[number];
-      const Account& own = accounts_[number];
       REQUIRE(row.balance == own.balance && row.reserved == reserved(number) && row.state == own.state);
       REQUIRE(row.newest_entry == own.newest && state.owner_of(number).id == own.member);
       money += row.balance;
@@ -54,6 +56,7 @@ class OwnBooks {
   struct Account {
     MemberId member = 0;
     __int128 balance = 0;
+    __int128 reserved = 0;
     Position newest = no_position;
     AccountState state = AccountState::active;
   };
@@ -61,16 +64,14 @@ class OwnBooks {
   struct Member {
     SequenceNumber sequence = 0;
     bool is_suspended = false;
+    Position last_suspension = 0;
     MemberLimits limits;
     u64 opened = 0;
+    u64 holds = 0;
     std::map<WindowNumber, WindowTotals> totals;  // of unsettled windows
   };
 
-  __int128 reserved(AccountId account) const {
-    __int128 sum = 0;
-    for (const auto& [position, hold] : holds_) sum += hold.debit == account ? hold.amount : 0;
-    return sum;
-  }
+  __int128 reserved(AccountId account) const { return accounts_.at(account).reserved; }
 
   __int128 debt(MemberId member) {
     __int128 sum = 0;
@@ -102,12 +103,16 @@ class OwnBooks {
     if (const auto* expiry = std::get_if<tail::Expiry>(&entry.tail)) ended = expiry->hold;
     if (entry.type() == EntryType::hold) {
       holds_[position_] = entry;
-      const auto is_own = [&](const auto& hold) { return hold.second.first_member == entry.first_member; };
-      const auto open = static_cast<u64>(std::ranges::count_if(holds_, is_own));
-      REQUIRE(open <= members_[*entry.first_member].limits.max_holds);
+      expiries_.emplace(std::get<tail::Hold>(entry.tail).expires_at, position_);
+      accounts_.at(entry.debit).reserved += entry.amount;
+      Member& payer = members_[*entry.first_member];
+      REQUIRE(++payer.holds <= payer.limits.max_holds);
     } else if (ended != no_position) {
       REQUIRE(holds_.contains(ended));
       const Entry hold = holds_.extract(ended).mapped();
+      expiries_.erase({std::get<tail::Hold>(hold.tail).expires_at, ended});
+      accounts_.at(hold.debit).reserved -= hold.amount;
+      --members_[*hold.first_member].holds;
       const bool is_due = ended < era_start_ || std::get<tail::Hold>(hold.tail).expires_at <= entry.time;
       REQUIRE(is_due == (entry.type() == EntryType::expiry));
       REQUIRE(entry.debit == hold.debit && entry.credit == hold.credit && entry.amount <= hold.amount);
@@ -118,7 +123,7 @@ class OwnBooks {
 
   Expected<> post(const Entry& entry, AccountId number, __int128 change) {
     Account& account = accounts_.at(number);
-    REQUIRE(entry.previous_of(number) == std::exchange(account.newest, position_));
+    REQUIRE(entry.previous_of(number) == std::exchange(account.newest, index_));
     account.balance += change;
     REQUIRE(change != 0 && account.balance >= reserved(number) && account.state != AccountState::closed);
     money_ += change;
@@ -162,13 +167,35 @@ class OwnBooks {
     return {};
   }
 
+  Expected<> follow_stops(const Entry& entry) {
+    if (const auto* admission = std::get_if<tail::Admission>(&entry.tail)) {
+      REQUIRE(!stopped_keys_.contains(admission->key) || stopped_keys_[admission->key] < entry.amount);
+      stops_.erase(admission->gateway);
+    } else if (const auto* stop = std::get_if<tail::Revocation>(&entry.tail);
+               stop != nullptr && entry.first.id == 0) {
+      REQUIRE(stop->along_with || !stops_.contains(stop->gateway) ||
+              entry.amount == stops_[stop->gateway] + 1);
+      stops_[stop->gateway] = stopped_keys_[stop->key] = position_;
+    }
+    return {};
+  }
+
+  Expected<> check_order(const Entry& entry) {
+    const auto* stop = std::get_if<tail::Revocation>(&entry.tail);
+    REQUIRE(!stop_to_come_ || (stop != nullptr && stop->along_with.value_or(stop->gateway) == stop_to_come_));
+    stop_to_come_ = stop != nullptr ? stop->along_with : std::nullopt;
+    if (!entry.first.is_of_call() && entry.type() != EntryType::defunding) return {};
+    REQUIRE(holds_.empty() || (holds_.begin()->first >= era_start_ && expiries_.begin()->first > entry.time));
+    return {};
+  }
+
   Expected<> follow_others(const Entry& entry) {
     Member nobody;
     Member& member = entry.first_member ? members_[*entry.first_member] : nobody;
     if (entry.first.is_of_call() && entry.type() != EntryType::cancellation) REQUIRE(!member.is_suspended);
     if (entry.type() == EntryType::opening) {
-      REQUIRE(entry.credit == accounts_.size());
-      accounts_.resize(accounts_.size() + entry.amount, {*entry.first_member});
+      REQUIRE(entry.credit == next_account_);
+      while (next_account_ < entry.credit + entry.amount) accounts_[next_account_++] = {*entry.first_member};
       if (entry.first.is_of_call()) member.opened += entry.amount;
       REQUIRE(!entry.first.is_of_call() || member.opened <= member.limits.max_accounts);
     } else if (const auto* change = std::get_if<tail::State>(&entry.tail)) {
@@ -198,25 +225,35 @@ class OwnBooks {
                lifted != nullptr && lifted->suspension == no_position) {
       REQUIRE(!member.is_suspended);
     } else if (entry.type() == EntryType::suspension || entry.type() == EntryType::resumption) {
-      // A suspension may renew the one in force.
-      REQUIRE(member.is_suspended || entry.type() == EntryType::suspension);
-      member.is_suspended = entry.type() == EntryType::suspension;
+      const bool suspends = entry.type() == EntryType::suspension;
+      REQUIRE(member.is_suspended != suspends || (suspends && entry.amount == member.last_suspension + 1));
+      member.is_suspended = suspends;
+      if (suspends) member.last_suspension = position_;
+    } else if (entry.type() == EntryType::recovery) {
+      REQUIRE(entry.amount > std::exchange(position_, entry.amount));
+      REQUIRE(entry.credit > std::exchange(next_account_, entry.credit));
     } else if (entry.type() == EntryType::set_time) {
       era_start_ = position_;
     }
     return {};
   }
 
+  u64 index_ = 0;
   Position position_ = 0;
+  AccountId next_account_ = 0;
   Position era_start_ = 0;
   u64 serial_ = 0;
   WindowNumber window_ = 1;
   __int128 money_;
   __int128 nets_ = 0;
-  std::vector<Account> accounts_;
+  std::map<AccountId, Account> accounts_;
+  std::map<GatewayId, Position> stops_;  // in force
+  std::map<PublicKey, Position> stopped_keys_;
+  std::optional<GatewayId> stop_to_come_;
   std::map<MemberId, Member> members_;
   std::map<BookId, TransferId> last_ids_;
   std::map<Position, Entry> holds_;
+  std::set<std::pair<Time, Position>> expiries_;
   std::map<std::tuple<MemberId, Position, Time>, __int128> returned_;
 };
 
@@ -245,10 +282,12 @@ Expected<> check_call(const TestLedger& test, const Call& call, const CallResult
 }
 
 Expected<> check_results(const TestLedger& test) {
+  const Numbering& positions = test.state().positions();
   for (const TestLedger::Step& step : test.steps()) {
     const auto* result = std::get_if<GatewayResult>(&step.output);
     if (result == nullptr) continue;
-    REQUIRE(result->position == step.journal_size);
+    REQUIRE(result->position ==
+            (step.journal_size == 0 ? 0 : positions.number_of(step.journal_size - 1) + 1));
     if (result->disposition != Disposition::executed) continue;
     const auto body = decode<CommandBody>(std::get<GatewayCommand>(step.input).body).value();
     REQUIRE(result->calls.size() == body.calls.size() && result->reads.size() == body.reads.size());
@@ -271,7 +310,7 @@ Expected<> check_invariants(TestLedger& test) {
   LedgerState applied = test.first_state();
   LedgerReplay replay(test.first_state());
   for (Position position = 0; position < test.journal().size(); ++position) {
-    const Entry entry = test.entry(position);
+    const Entry entry = test.entry_at(position);
     const auto added = books.add(entry).and_then([&] { return replay.add(test.journal()[position]); });
     if (!added) return failure("at position {}: {}", position, added.error().message);
     applied.apply(entry);

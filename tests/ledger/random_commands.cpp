@@ -26,7 +26,7 @@ void RandomCommands::step() {
     test_.clerk(
         random_.one_of<ClerkAction>({CloseWindow{test_.state().open_window()}, CloseWindow{window()},
                                      ShowWindow{window()}, ShowMember{member()}, ShowGateway{gateway()}}));
-  } else {
+  } else if (recovers) {
     test_.run(Recovery{test_.time()});
   }
 }
@@ -84,8 +84,9 @@ MakeTransfer RandomCommands::transfer(MemberId payer) {
 // Only the amount is a lie. It is the same for each return of one original.
 ReturnPayment RandomCommands::payment_back(MemberId member) {
   const u64 size = test_.journal().size();
-  const Position original = random_.below(size + 2) / 64 * 64;
-  const Time time = original < size ? test_.entry(original).time : test_.time();
+  const u64 index = random_.below(size + 2) / 64 * 64;
+  const Position original = test_.state().positions().number_of(index);
+  const Time time = index < size ? test_.entry(original).time : test_.time();
   return {account_of(member), account(), amount(), {}, {original, 100, time, {'A', 'C', '0', '4'}}};
 }
 
@@ -126,20 +127,26 @@ NumberedAction RandomCommands::numbered_action() {
 StopAction RandomCommands::stop_action() {
   if (random_.percent(60)) {
     const MemberRow& row = random_.pick(test_.state().members());
-    return SuspendMember{row.id + random_.percent(10), row.resumptions - random_.percent(20)};
+    return SuspendMember{row.id + random_.percent(10), row.resumptions - random_.percent(20),
+                         test_.journal().size() % 2 == 0 ? row.suspension : no_position};
   }
   const auto number = static_cast<GatewayId>(random_.below(test_.state().books().size()));
   return StopGateway{number + random_.percent(10),
-                     test_.state().books()[number].admissions - random_.percent(20)};
+                     test_.state().books()[number].admissions - random_.percent(20),
+                     test_.journal().size() % 2 == 0 ? test_.state().books()[number].last_stop : no_position};
 }
 
 AccountId RandomCommands::account() {
-  return random_.below(test_.state().accounts().size() + random_.percent(20));
+  const AccountTable& accounts = test_.state().accounts();
+  const u64 index = random_.below(accounts.size() + random_.percent(20));
+  // After a leap, an index is a number that was skipped.
+  return index < accounts.size() ? accounts.numbers.number_of(index) : index;
 }
 
 AccountId RandomCommands::account_of(MemberId member) {
   for (int tries = 0; tries < 10; ++tries) {
-    const AccountId number = random_.below(test_.state().accounts().size());
+    const AccountId number =
+        test_.state().accounts().numbers.number_of(random_.below(test_.state().accounts().size()));
     if (test_.state().owner_of(number).id == member) return number;
   }
   return account();

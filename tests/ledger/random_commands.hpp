@@ -13,6 +13,8 @@ class RandomCommands {
 
   void step();
 
+  bool recovers = true;
+
  private:
   void send_calls();
   void begin_block();

@@ -12,7 +12,7 @@ LedgerOutput run_input(ClearingLedger& ledger, const LedgerInput& input) {
                           return {};
                         },
                         [&](const Recovery& recovery) -> LedgerOutput {
-                          ledger.skip_lost_ids(recovery.time);
+                          ledger.skip_lost_numbers(ledger.time(), recovery.time);
                           return {};
                         },
                         [&](const GatewayCommand& command) -> LedgerOutput {

@@ -16,7 +16,7 @@ struct BlockStart {
 };
 
 struct Recovery {
-  Time time;
+  Time time;  // its date
 };
 
 using LedgerInput =
@@ -76,8 +76,9 @@ class TestLedger {
   Time time() const { return ledger_.time(); }
   const std::vector<Step>& steps() const { return steps_; }
   const std::vector<Bytes>& journal() const { return journal_; }
-  Entry entry(Position position) const { return decode_entry(journal_.at(position)).value(); }
-  Entry last_entry() const { return entry(journal_.size() - 1); }
+  Entry entry(Position position) const { return entry_at(state().positions().index_of(position).value()); }
+  Entry entry_at(u64 index) const { return decode_entry(journal_.at(index)).value(); }
+  Entry last_entry() const { return entry_at(journal_.size() - 1); }
   const std::string& key_text(const KeyDigest& digest) const { return keys_.at(digest).text; }
 
   Digest journal_root() const { return root_of(0, journal_.size()); }

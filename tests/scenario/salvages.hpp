@@ -71,11 +71,12 @@ class Salvages : public Scenario {
     EXPECT_TRUE(replay.check_end());
   }
 
-  // The recovered journal, without the void ids with which it ends unless it is Complete.
+  // The recovered journal, without the leaps with which it ends unless it is Complete.
   std::vector<Entry> kept_entries() const {
     std::vector<Entry> kept;
     for (const ByteView entry : split_entries(entries)) kept.push_back(decode_entry(entry).value());
     while (!kept.empty() && kept.back().type() == EntryType::void_ids) kept.pop_back();
+    if (!kept.empty() && kept.back().type() == EntryType::recovery) kept.pop_back();
     return kept;
   }
 

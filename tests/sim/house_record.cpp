@@ -112,9 +112,10 @@ class House {
 
 bool is_entry_of(const Entry& entry, const StopAction& action) {
   const auto* suspend = std::get_if<SuspendMember>(&action);
-  return serial_of(entry) == 0 &&
-         entry.tail == (suspend != nullptr ? EntryTail{tail::Suspension{suspend->member}}
-                                           : tail::Revocation{std::get<StopGateway>(action).gateway});
+  if (serial_of(entry) != 0) return false;
+  if (suspend != nullptr) return entry.tail == EntryTail{tail::Suspension{suspend->member}};
+  const auto* revoked = std::get_if<tail::Revocation>(&entry.tail);
+  return revoked != nullptr && revoked->gateway == std::get<StopGateway>(action).gateway;
 }
 
 bool is_fresh(const OperatorResult& result, u64 size_before, Journal journal) {

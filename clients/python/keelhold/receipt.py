@@ -83,8 +83,9 @@ def verify_receipt(genesis_file: bytes, text: str, *, held_since: datetime | Non
         raise ReceiptError("expired")
     if any(one.expires > one.starts + genesis.max_lease or one.starts > at + 2 * CLOCK_SKEW_US for one in receipt.endorsements):
         raise ReceiptError("premature")
-    return Proof(receipt.leaf.entry, receipt.position, receipt.position < genesis.invented_entries, receipt.header.journal_size,
-                 receipt.header.journal_root.hex(), [one.seat for one in receipt.endorsements], wire.to_datetime(expires))
+    return Proof(receipt.leaf.entry, genesis.position_of(receipt.position), receipt.position < genesis.invented_entries,
+                 receipt.header.journal_size, receipt.header.journal_root.hex(), [one.seat for one in receipt.endorsements],
+                 wire.to_datetime(expires))
 
 
 def _read_trusted(genesis_file: bytes, warden_list: bytes | None) -> tuple[Genesis, list[WardenList]]:

@@ -14,6 +14,7 @@ T = TypeVar("T")
 DIGEST = KEY = 32
 SIGNATURE = 64
 IPV6_MARK = 0xffffffff
+RENUMBERING_TAG = b"\2"
 
 
 class Malformed(Exception):
@@ -30,6 +31,10 @@ class Reader:
             raise Malformed
         self.offset += count
         return self._data[self.offset - count:self.offset]
+
+    def skip(self, expected: bytes) -> bool:
+        """Takes those bytes, if they are next."""
+        return self._data.startswith(expected, self.offset) and bool(self.take(len(expected)))
 
     def unpack(self, layout: str) -> tuple[Any, ...]:
         """Little-endian fields, in the notation of the module struct."""
@@ -85,6 +90,10 @@ class Genesis(NamedTuple):
     max_lease: int
     invented_entries: int
     digest: bytes
+    leaps: list[tuple[int, ...]]  # an index in the journal, and the position that a recovery gave it
+
+    def position_of(self, index: int) -> int:
+        return index + max((position - start for start, position in self.leaps if start <= index), default=0)
 
 
 class Appointment(NamedTuple):
@@ -139,13 +148,18 @@ def _read_seat(reader: Reader) -> bytes:
     return warden
 
 
-def _skip_descent(reader: Reader) -> None:
+def _read_leaps_of_descent(reader: Reader) -> list[tuple[int, ...]]:
     reader.unpack("32s 32s 32s q Q 32s Q")  # origin, parent, ledger, time, the journal's size and root, the proved size
     reader.sized(2)  # survivors
     if reader.flag():
         reader.number("H")  # the trusted seat
     reader.sized(2)  # accepted seats
     reader.sized(3)  # flaws
+    if not reader.skip(RENUMBERING_TAG):
+        return []
+    leaps = reader.many(lambda: reader.unpack("Q Q"))
+    reader.unpack("q 32s 32s")  # the date; the journal's root and the ledger before the last leap
+    return leaps
 
 
 def read_genesis(reader: Reader) -> Genesis:
@@ -155,10 +169,10 @@ def read_genesis(reader: Reader) -> Genesis:
     operators = reader.many(lambda: reader.take(KEY))
     threshold, _opening, max_lease, _handover_gap, segment_bits = reader.unpack("H 24s q q B")
     reader.unpack("Q Q 32s 32s")  # two triggers of checkpoints, the gateways' keys, the clerk
-    if reader.flag():
-        _skip_descent(reader)
+    leaps = _read_leaps_of_descent(reader) if reader.flag() else []
     _seed, segments, _ends = reader.unpack("Q Q q") if reader.flag() else (0, 0, 0)
-    return Genesis(wardens, operators, threshold, max_lease, segments << segment_bits, reader.digest_since(start, "keelhold/genesis/1"))
+    return Genesis(wardens, operators, threshold, max_lease, segments << segment_bits, reader.digest_since(start, "keelhold/genesis/1"),
+                   leaps)
 
 
 def read_warden_list(reader: Reader) -> WardenList:

@@ -10,7 +10,7 @@ const OLD_OUTCOMES = [
 const KINDS = [
   "transfer", "hold", "capture", "void", "expiry", "return", "opening", "account_state", "cancellation", "void_ids", "funding",
   "defunding", "admission", "revocation", "member_added", "limits", "suspension", "resumption", "window", "window_closed",
-  "window_settled", "set_time", "version",
+  "window_settled", "set_time", "version", "recovery",
 ] as const;
 const OUTCOMES = ["ok", ...REASONS] as const;
 

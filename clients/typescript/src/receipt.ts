@@ -73,9 +73,10 @@ export function verifyReceipt(
     const isTooLong = lease.expires > lease.starts + genesis.maxLease;
     if (isTooLong || lease.starts > at + 2n * CLOCK_SKEW_US) throw new ReceiptError("premature");
   }
+  const leap = genesis.descent?.renumbering?.leaps.filter(({ index }) => index <= receipt.position).pop();
   return {
     entry: receipt.leaf.entry,
-    position: receipt.position,
+    position: receipt.position + (leap ? leap.position - leap.index : 0n),
     invented: receipt.position < (genesis.invented?.segments ?? 0n) << BigInt(genesis.segmentBits),
     journalSize: header.journalSize,
     journalRoot: toHex(header.journalRoot),

@@ -30,6 +30,11 @@ export class Reader {
     return this.input.subarray(this.offset, (this.offset += count));
   }
 
+  /** Takes that byte, if it is next. */
+  skip(byte: number): boolean {
+    return this.input[this.offset] === byte && this.u8() === byte;
+  }
+
   private unsigned(width: number): bigint {
     return this.bytes(width).reduceRight((value, byte) => (value << 8n) | BigInt(byte), 0n);
   }
@@ -89,6 +94,17 @@ function readSeatCharter(r: Reader) {
   };
 }
 
+const RENUMBERING_TAG = 2;
+
+function readRenumbering(r: Reader) {
+  return {
+    leaps: r.list(() => ({ index: r.u64(), position: r.u64() })),
+    date: r.microseconds(),
+    journalRoot: r.digest(),
+    ledger: r.digest(),
+  };
+}
+
 function readDescent(r: Reader) {
   return {
     origin: r.digest(),
@@ -102,6 +118,7 @@ function readDescent(r: Reader) {
     trusted: r.optional(r.u16),
     accepted: r.list(r.u16),
     flaws: r.list(() => ({ seat: r.u16(), kind: r.u8() })),
+    renumbering: r.skip(RENUMBERING_TAG) ? readRenumbering(r) : undefined,
   };
 }
 

@@ -36,13 +36,10 @@ PayrollRun::PayrollRun(ActingGateway& acting, BookId book, PayrollName name, Dur
 template <class Value>
 std::optional<Value> PayrollRun::await(const Awaited<Value>& awaited) {
   const auto& answer = awaited.answer;
-  // A long book is read back for as long as its pages keep coming.
-  const auto read_from = [&] { return payer_.cache() != nullptr ? payer_.cache()->begin() : 0; };
-  for (std::optional<TransferId> before; !answer->has_value() && before != read_from();) {
-    before = read_from();
-    acting_.client.run_until(
+  payer_.repeat_while_reading_back([&] {
+    return acting_.client.run_until(
         acting_.gateway, [&] { return answer->has_value(); }, acting_.client.now() + timeout_);
-  }
+  });
   return std::move(*answer);
 }
 
@@ -94,14 +91,6 @@ Expected<> PayrollRun::pay(const std::function<void()>& on_progress) {
     payer_.pay(std::move(request), never, awaited);
     const PayAnswer answer = await(awaited).value_or(PayAnswer{});
     KEELHOLD_ASSERT(answer.status != PayStatus::malformed);
-    if (answer.status == PayStatus::may_mean_another) {
-      return failure(
-          "a batch was not sent, since a recovery may have given accounts from {} on to others. Check those "
-          "rows, give each "
-          "a credit_member, and run this again with the same --name. To pay from such an account, use "
-          "`keelhold transfer`",
-          payer_.book()->reused.first_account);
-    }
     if (!is_final(answer.status)) {
       return failure(
           "the outcome of a batch is unknown ({}): run this again with the same --name, and nothing is paid "

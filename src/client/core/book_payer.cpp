@@ -20,8 +20,9 @@ constexpr Duration extra_reach_lifetime = 10min;
 constexpr Duration reading_on_timeout = 10s;
 // A fetch outlasts its last caller by this much, so that one that is slow still ends between two retries.
 constexpr Duration fetch_grace = 5s;
-// For a caller whose clock is a little slow. A recovery takes longer.
-constexpr Duration key_date_slack = 1s;
+// One hash in 64 looks like a UUIDv7, mostly of a later century. A key that is this far ahead is paid like
+// any text. It has expired long before a gateway would go by its date.
+constexpr Duration undated_key_lead = 2 * key_retention;
 
 std::size_t call_bytes(const std::vector<CallOperation>& operations) {
   return encoded_size(Call{}) + encoded_size(operations);
@@ -29,23 +30,6 @@ std::size_t call_bytes(const std::vector<CallOperation>& operations) {
 
 bool is_cancellation(const std::vector<CallOperation>& operations) {
   return operations.size() == 1 && std::holds_alternative<CancelKey>(operations.front());
-}
-
-bool names_any(const CallOperation& operation, const ReusedNumbers& reused) {
-  // Naming the payee's member at least keeps the money from another member's customer.
-  const auto of_transfer = [&](const MakeTransfer& transfer) {
-    return transfer.debit >= reused.first_account ||
-           (transfer.credit >= reused.first_account && !transfer.details.credit_member);
-  };
-  return std::visit(
-      Overloaded{of_transfer, [&](const PlaceHold& hold) { return of_transfer(hold.transfer); },
-                 [&](const CaptureHold& capture) { return capture.hold >= reused.first_position; },
-                 [&](const VoidHold& voided) { return voided.hold >= reused.first_position; },
-                 [&](const ReturnPayment& back) { return back.details.original >= reused.first_position; },
-                 [&](const SetAccountState& change) { return change.account >= reused.first_account; },
-                 [](const OpenOwnAccounts& /*opening*/) { return false; },
-                 [](const CancelKey& /*cancel*/) { return false; }},
-      operation);
 }
 
 }  // namespace
@@ -109,6 +93,11 @@ void BookPayer::catch_up(Time deadline, std::function<void(bool)> done) {
   needs_probe_ = needs_poll_ = true;
 }
 
+void BookPayer::repeat_while_reading_back(const std::function<bool()>& wait) const {
+  const auto read_from = [this] { return cached_ ? cached_->cache.begin() : 0; };
+  for (TransferId before = read_from(); !wait() && read_from() < before;) before = read_from();
+}
+
 // False while it waits.
 bool BookPayer::try_catch_up(CatchUp& wanted) {
   if (last_read_ < wanted.needs_answer) return false;
@@ -157,9 +146,10 @@ Time BookPayer::clock() const {
 }
 
 // Once the ledger's time has been set back across a key's date, its entry may have any date, and may lie
-// behind entries that look too old.
+// behind entries that look too old. The same goes for a key that may have been paid as an undated one.
 Time BookPayer::since_of(const PendingKey& key) const {
   if (key.is_old) return {};
+  if (!options_.keys_never_expire && key.not_before > horizon() + undated_key_lead) return horizon();
   return key.not_before > book_->set_back_from ? std::max(horizon(), key.not_before) : horizon();
 }
 
@@ -180,7 +170,7 @@ Time BookPayer::keep_cache() {
     cache.seal(std::numeric_limits<std::size_t>::max(), options_.reach);
   }
   const bool is_reading_back = !cache.reaches(is_awaited ? cache_horizon() : wanted);
-  if (is_reading_back) reader.read_back();
+  if (is_reading_back) reader.read_back(keeper ? keeper->end_of_next_file() : cache.floor());
   return std::min(wake, pass_missing_history(is_reading_back));
 }
 
@@ -313,8 +303,11 @@ void BookPayer::on_looked_up(const Key& key, const KeyLookUp& look_up) {
   if (may_be_old(*key)) return refuse(key, PayStatus::may_be_old);
   // Other gateways will not look before `not_before`, so the entry must not be dated earlier. The ledger's
   // time goes back only when operators correct it, and then this clock is the guard.
-  if (runtime_.now() < key->not_before) return refuse(key, PayStatus::dated_ahead);
-  if (ledger_time_ < key->not_before) {
+  const bool counts_as_undated = !options_.keys_never_expire &&
+                                 key->not_before > std::max(runtime_.now(), ledger_time_) + undated_key_lead;
+  const Time not_before = counts_as_undated ? Time{} : key->not_before;
+  if (runtime_.now() < not_before) return refuse(key, PayStatus::dated_ahead);
+  if (ledger_time_ < not_before) {
     if (key->needs_answer != 0) return refuse(key, PayStatus::dated_ahead);
     key->needs_answer = last_sent_ + 1;
     needs_probe_ = true;
@@ -328,16 +321,6 @@ bool BookPayer::may_be_old(const PendingKey& key) const {
   if (options_.checks_old_keys || options_.has_only_new_keys || book_->format1.last_payment == 0)
     return false;
   return key.not_before <= book_->format1_ended && clock() - key_retention < book_->format1_ended;
-}
-
-// A key is known to be new if it is dated after any time at which the recovered cluster was seen to run.
-bool BookPayer::may_mean_another(const PendingKey& key, const Attempt& attempt) const {
-  const ReusedNumbers& reused = book_->reused;
-  if (options_.has_only_new_keys || !reused.matter_at(clock())) return false;
-  const Time running = reused.since == Time{} ? first_met_ : std::min(first_met_, reused.since);
-  if (key.not_before + max_key_lead + key_date_slack >= running) return false;
-  return std::ranges::any_of(attempt.operations,
-                             [&](const CallOperation& one) { return names_any(one, reused); });
 }
 
 // Of format 3.
@@ -358,7 +341,6 @@ void BookPayer::fetch(const Key& key, TransferId id) {
 }
 
 void BookPayer::send_commands() {
-  std::vector<Key> in_doubt;
   while (!to_send_.empty() && link_.has_room()) {
     const KeyCache& cache = cached_->cache;
     CommandBody body;
@@ -369,10 +351,6 @@ void BookPayer::send_commands() {
       const Key& key = to_send_.front();
       if (!is_wanted(key)) continue;
       const Attempt& attempt = key->attempts.front();
-      if (may_mean_another(*key, attempt)) {
-        in_doubt.push_back(key);
-        continue;
-      }
       operations += attempt.operations.size();
       bytes += call_bytes(attempt.operations);
       if (operations > limits::operations_per_request || bytes > max_calls_bytes) break;
@@ -385,7 +363,6 @@ void BookPayer::send_commands() {
     }
     if (!sent.empty()) send(std::move(body), std::move(sent));
   }
-  for (const Key& key : in_doubt) refuse(key, PayStatus::may_mean_another);
   if (!is_probing_ && (needs_probe_ || runtime_.now() >= next_probe_)) send({}, {});
 }
 
@@ -410,6 +387,11 @@ void BookPayer::send(CommandBody body, std::vector<SentCall> sent) {
       [this, kept, number = ++last_sent_](const GatewayResult& result, const BlockHeader& header) {
         const std::vector<SentCall>& calls = kept->sent;
         if (calls.empty()) is_probing_ = false;
+        if (result.disposition == Disposition::deferred) {
+          needs_probe_ = needs_probe_ || !kept->reads.empty();
+          for (const SentCall& call : calls) to_send_.push_back(call.key);
+          return;
+        }
         last_answered_ = std::max(last_answered_, number);
         if (!kept->reads.empty()) last_read_ = std::max(last_read_, number);
         learn(result, header);
@@ -428,7 +410,6 @@ void BookPayer::learn(const GatewayResult& result, const BlockHeader& header) {
   const Time time = header.time;
   ledger_time_ = result.position > position_ ? time : std::max(ledger_time_, time);
   position_ = result.position;
-  first_met_ = std::min(first_met_, time);
   const auto* book = result.reads.empty() ? nullptr : std::get_if<BookReading>(&result.reads.front());
   if (book != nullptr) {
     refusal_.reset();

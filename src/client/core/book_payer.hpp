@@ -32,14 +32,13 @@ enum class PayStatus : u8 {
   malformed,        // it fails is_well_formed(), or is too long for one command
 
   // None of these says that the key is unused. The caller repeats the request, here or at another gateway.
-  unknown,           // the deadline passed, or the gateway was admitted anew
-  not_ready,         // the cluster has not answered yet, or the cache did not reach back far enough in time
-  busy,              // too much is waiting
-  dated_ahead,       // a UUIDv7 whose date is over max_key_lead ahead, by this clock or the ledger's
-  not_admitted,      // this gateway is revoked, or has another signing key
-  wrong_book,        // the book is unknown, closed, or another member's
-  may_mean_another,  // it may be from before a recovery, and names one of the ReusedNumbers
-  may_be_old,        // it may have been paid from an outbox: see PayerOptions::checks_old_keys
+  unknown,       // the deadline passed, or the gateway was admitted anew
+  not_ready,     // the cluster has not answered yet, or the cache did not reach back far enough in time
+  busy,          // too much is waiting
+  dated_ahead,   // a UUIDv7 whose date is over max_key_lead ahead, by this clock or the ledger's
+  not_admitted,  // this gateway is revoked, or has another signing key
+  wrong_book,    // the book is unknown, closed, or another member's
+  may_be_old,    // it may have been paid from an outbox: see PayerOptions::checks_old_keys
 };
 
 constexpr bool is_final(PayStatus status) {
@@ -105,6 +104,9 @@ class BookPayer {
   // Tells true once the cache has all ids whose keys the ledger had forgotten when this was called. Without
   // those, nothing can be paid. `done` runs once.
   void catch_up(Time deadline, std::function<void(bool)> done);
+  // `wait` runs the logic for one timeout, and says whether the answer has come. A long book takes many of
+  // those to read back, so this calls it again for as long as whole pages keep coming.
+  void repeat_while_reading_back(const std::function<bool()>& wait) const;
   // Why every request would be refused now. Until the cluster has first answered, it is `not_ready`: a
   // request that waited for that might have come during a revocation.
   std::optional<PayStatus> refusal() const { return refusal_; }
@@ -216,7 +218,6 @@ class BookPayer {
   void look_up(const Key& key);
   void search_files();
   void on_looked_up(const Key& key, const KeyLookUp& look_up);
-  bool may_mean_another(const PendingKey& key, const Attempt& attempt) const;
   bool may_be_old(const PendingKey& key) const;
   bool has_id(TransferId id) const;
   void fetch(const Key& key, TransferId id);
@@ -242,7 +243,6 @@ class BookPayer {
   // From the result that saw the longest journal.
   Position position_ = 0;
   Time ledger_time_;
-  Time first_met_ = never;  // the ledger's time at the first answer
   u64 era_ = 0;
   u64 admissions_ = 0;
   std::optional<PayStatus> refusal_ = PayStatus::not_ready;

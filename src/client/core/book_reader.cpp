@@ -55,15 +55,15 @@ Time BookReader::read_on(TransferId last_id) {
   return gap_end_ > std::max(wanted_, cache_.end()) ? gap_due_ : never;
 }
 
-void BookReader::read_back() {
+void BookReader::read_back(TransferId floor) {
   const TransferId begin = cache_.begin();
-  KEELHOLD_ASSERT(begin > cache_.floor());
+  KEELHOLD_ASSERT(begin > floor && floor >= cache_.floor());
   if (!back_ || back_->begin != begin) back_ = std::make_shared<BackRead>(BackRead{begin, begin, begin});
   const u64 window = std::clamp(growth_back * (back_->top - begin), first_ids_back, max_ids_in_flight);
   TransferId& from = back_->asked_from = std::min(back_->asked_from, begin);
-  while (from > cache_.floor() && begin - from + page_size(window) <= window) {
+  while (from > floor && begin - from + page_size(window) <= window) {
     const TransferId last = from;
-    from -= page_size(std::min(window, last - cache_.floor()));
+    from -= page_size(std::min(window, last - floor));
     fetch(from, last, [this, last, back = back_](Runs runs) {
       if (back != back_ || back->begin != cache_.begin()) return;
       auto& arrived = back->arrived;

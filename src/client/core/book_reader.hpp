@@ -21,8 +21,8 @@ class BookReader {
   void hurry_to(TransferId id) { wanted_ = std::max(wanted_, id); }
   // Follows the book up to `last_id`. Returns when to call it again.
   Time read_on(TransferId last_id);
-  // Takes the cache's beginning further back. It must be above its floor.
-  void read_back();
+  // Takes the cache's beginning further back, but not beyond `floor`. It must be above that.
+  void read_back(TransferId floor);
   // For a cache that has restarted. Pages that are on their way, and may never come, hold up no others.
   void restart();
 

@@ -8,13 +8,14 @@ constexpr std::size_t max_pages_in_flight = 32;
 // A page's header and proof are about as long as this many entries.
 constexpr u64 max_ids_between = 8;
 
-void record(const PageEntry& proved, RecordedCall& call) {
+void record(const PageEntry& proved, const Numbering& positions, RecordedCall& call) {
   const FirstSide& side = *proved.view.first_side();
   CallResult& result = call.result;
   if (side.index == 0) {
     call.key = side.key;
     call.atomic = side.atomic;
-    result = {Disposition::executed, side.id, proved.position, side.count, proved.view.head.time};
+    result = {Disposition::executed, side.id, positions.number_of(proved.position), side.count,
+              proved.view.head.time};
   }
   const auto entry = decode_view(proved.view);
   const auto operation = entry ? operation_of(*entry) : std::nullopt;
@@ -89,7 +90,7 @@ void CallFetcher::take_from(const EntryPage& page, Wanted wanted) {
     const FirstSide& side = *entry->view.first_side();
     const bool is_first = wanted.call.result.count == 0;
     if (!side.is_of_call() || is_first != (side.index == 0)) return wanted.done(std::nullopt);
-    record(*entry, wanted.call);
+    record(*entry, link_.positions(), wanted.call);
     if (side.ends_call()) return wanted.done(std::move(wanted.call));
     wanted.last = wanted.call.result.id + side.count - 1;
   }

@@ -145,6 +145,7 @@ FeedEvents FeedReader::collect(const FeedCursor& after, SequenceNumber last) con
     const auto& [first, page] = *std::prev(pages_.upper_bound(next));
     for (; next <= std::min(last, page.last); ++next) events.entries.push_back(page.entries[next - first]);
   }
+  for (PageEntry& entry : events.entries) entry.position = link_.positions().number_of(entry.position);
   if (!events.entries.empty()) events.next = cursor_after(events.entries.back(), link_.member().value_or(0));
   return events;
 }

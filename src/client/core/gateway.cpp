@@ -35,6 +35,17 @@ BookPayer* Gateway::payer(BookId book) {
   return found != payers_.end() ? found->second.get() : nullptr;
 }
 
+// No book has the last id, so the ledger answers `behind`.
+void Gateway::probe_payments(Time deadline, std::function<void(bool)> done) {
+  if (router().are_payments_refused() || !link_.has_room()) return done(!router().are_payments_refused());
+  const auto waiter = Waiter<bool>::make(deadlines_, deadline, false, std::move(done));
+  const Call call{.book = id(), .read_to = ~TransferId{0}, .operations = {CancelKey{}}};
+  link_.send(
+      0, {.calls = {call}},
+      [waiter](const GatewayResult& /*result*/, const BlockHeader& /*attested*/) { waiter->tell(true); },
+      [waiter] { return !waiter->is_waiting(); });
+}
+
 // Every question begins with an ordered read, whose header is new enough to prove the rest under.
 template <class Value, class Then>
 void Gateway::read_then(std::vector<LedgerRead> reads, Time deadline, OnRead<Value> done, Then then) {
@@ -85,8 +96,9 @@ void Gateway::receipt(BookId book, TransferId id, Time deadline, OnRead<Receipt>
 }
 
 void Gateway::look_up(BookId book, TransferId id, Time deadline, OnRead<PlacedEntry> done) {
-  receipt(book, id, deadline, [done = std::move(done)](const ReadReply<Receipt>& found) {
-    done(found.map([](const Receipt& one) { return PlacedEntry{one.proven.position, one.proven.entry}; }));
+  receipt(book, id, deadline, [this, done = std::move(done)](const ReadReply<Receipt>& found) {
+    done(found.map(
+        [this](const Receipt& one) { return PlacedEntry{position_of(one, cluster_), one.proven.entry}; }));
   });
 }
 
@@ -121,14 +133,16 @@ void Gateway::find_at(Position position, Time deadline, OnRead<Value> done, Make
       waiter->tell(make(*page));
     };
     const auto* member = std::get_if<MemberReading>(&readings.reads.front());
-    if (member == nullptr || position >= readings.position) return tell(nullptr);
-    find_by_position(link_, position, member->sequence, std::move(tell), while_waiting<Value>(waiter));
+    const auto index = cluster_.positions().index_of(position);
+    if (member == nullptr || !index || position >= readings.position) return tell(nullptr);
+    find_by_position(link_, *index, member->sequence, std::move(tell), while_waiting<Value>(waiter));
   };
   read_then({ReadMember{}}, deadline, std::move(done), find);
 }
 
 void Gateway::entry_at(Position position, Time deadline, OnRead<PageEntry> done) {
-  find_at(position, deadline, std::move(done), [](const EntryPage& page) { return page.entries.front(); });
+  find_at(position, deadline, std::move(done),
+          [position](const EntryPage& page) { return PageEntry{position, page.entries.front().view}; });
 }
 
 void Gateway::receipt_at(Position position, Time deadline, OnRead<Receipt> done) {

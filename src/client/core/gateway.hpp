@@ -30,6 +30,9 @@ class Gateway final : public DoorLogic {
   // Null unless the book is open.
   BookPayer* payer(BookId book);
 
+  // Whether a payment would execute in time. Doors may refuse those while they take reads. It writes nothing.
+  void probe_payments(Time deadline, std::function<void(bool)> done);
+
   // 1 to 1,000 ordered reads, under a header that is no older than this call.
   void read(std::vector<LedgerRead> reads, Time deadline, OnRead<Readings> done);
   void balance(AccountId account, Time deadline, OnRead<AccountReply> done);

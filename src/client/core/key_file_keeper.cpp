@@ -62,13 +62,22 @@ KeyFileKeeper::KeyFileKeeper(Runtime& runtime, Files& files, LedgerLink& link, K
       rules_(rules),
       prefix_(fmt::format("keys-{}-{}-", to_hex(ByteView(owner.ledger).first(8)), owner.book)) {}
 
-TransferId KeyFileKeeper::end_of_file_with(TransferId id, TransferId limit) const {
-  TransferId end = id;
+// Among the files that begin before `id` and end by `limit`. 0 if there is none.
+TransferId KeyFileKeeper::last_file_end(TransferId id, TransferId limit) const {
+  TransferId end = 0;
   for (const Listed& listed : listed_) {
     if (listed.after < id && listed.last <= limit && !rejected_.contains(listed.name))
       end = std::max(end, listed.last);
   }
   return end;
+}
+
+TransferId KeyFileKeeper::end_of_next_file() const {
+  return std::max(cache_.floor(), last_file_end(cache_.begin(), cache_.begin() - 1));
+}
+
+TransferId KeyFileKeeper::end_of_file_with(TransferId id, TransferId limit) const {
+  return std::max(id, last_file_end(id, limit));
 }
 
 void KeyFileKeeper::reject(const KeyFile::Shared& file, const Error& error) {

@@ -37,6 +37,8 @@ class KeyFileKeeper {
   bool is_loading() const { return is_loading_ || !has_listed_; }
   // The last id of a file that has `id`, up to `limit`. With no such file, `id` itself.
   TransferId end_of_file_with(TransferId id, TransferId limit) const;
+  // How far back the journal must be read until a file fits the cache. Earlier ids may be lost there.
+  TransferId end_of_next_file() const;
   // Takes a file that has failed out of the cache, which must then read its ids again.
   void reject(const KeyFile::Shared& file, const Error& error);
   // Keys from before `horizon` have expired.
@@ -52,6 +54,7 @@ class KeyFileKeeper {
     bool supersedes(const Listed& other) const;
   };
 
+  TransferId last_file_end(TransferId id, TransferId limit) const;
   KeyFileHeader header_for(const KeySpan& span, const Digest& journal) const;
   std::string new_name(const KeySpan& span);
   void hash_journal(TransferId id, std::function<void(const Digest& journal, Time of_entry)> done);

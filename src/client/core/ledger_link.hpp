@@ -5,6 +5,7 @@
 #include "protocol/command_result.hpp"
 #include "protocol/feed.hpp"
 #include "protocol/gateway_command.hpp"
+#include "protocol/numbering.hpp"
 
 namespace keelhold {
 
@@ -23,6 +24,8 @@ class LedgerLink {
 
   virtual ~LedgerLink() = default;
 
+  // A page gives its entries' indexes in the journal. This makes positions of them.
+  virtual const Numbering& positions() const = 0;
   // A command that is sent now would not just wait behind others. Until then, calls gather into larger ones.
   virtual bool has_room() const = 0;
   // Signs one command, with a fresh nonce. It may execute more than once, and the result may be of any of

@@ -13,6 +13,11 @@ struct Receipt {
   AttestedHeader attested;
 };
 
+// Its proof has the entry's index, which a recovery may have given another position.
+inline Position position_of(const Receipt& receipt, const Cluster& cluster) {
+  return cluster.positions().number_of(receipt.proven.position);
+}
+
 // Of a verified page with one entry. It shows neither side, and so nothing of either member's volume.
 Receipt sealed_receipt(const Digest& cluster, const EntryPage& page);
 

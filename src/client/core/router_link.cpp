@@ -131,6 +131,10 @@ void RouterLink::send_read_command() {
   if (sent.empty()) return;
   auto on_answer = [this, sent = std::move(sent), first, count = body.reads.size()](const Answer& answer) {
     const GatewayResult& result = *answer.result.for_gateway();
+    if (result.disposition == Disposition::deferred) {
+      reads_.insert(reads_.begin(), sent.begin(), sent.end());
+      return;
+    }
     std::span<const ReadResult> rest;
     if (result.reads.size() == count) {
       if (const auto* own = std::get_if<MemberReading>(&result.reads.front())) member_ = own->member;

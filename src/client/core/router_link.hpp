@@ -33,6 +33,7 @@ class RouterLink final : public LedgerLink {
  public:
   RouterLink(GatewayId id, const SigningKey& key, Trust& trust, Runtime& runtime, DoorLinks& links);
 
+  const Numbering& positions() const override { return trust_.cluster().positions(); }
   bool has_room() const override { return ring_window_.has_room() && has_room_in_router(); }
   void send(u64 admissions, const CommandBody& body, OnResult done, GivesUp gives_up) override;
   void fetch(const BookAfter& start, u16 count, OnPage done) override;

@@ -65,7 +65,7 @@ struct Walk {
     }
     for (std::size_t index = 0; index < page.size() && !is_finished(); ++index, ++entries_taken) {
       if (auto payment = payment_in(page[index].entry))
-        reply.lines.push_back({chain[index], std::move(*payment)});
+        reply.lines.push_back({link.positions().number_of(chain[index]), std::move(*payment)});
       reply.older = chain[index + 1];
     }
     return true;

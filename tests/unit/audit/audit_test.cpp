@@ -16,7 +16,10 @@ using testing::HasSubstr;
 // A real ledger that is kept busy while it is audited. More than f of its seats may be in league, so it can
 // attest whatever `journal` has been changed to.
 struct BusyCluster final : AuditSource {
-  explicit BusyCluster(u64 seed = 1) : traffic(test, seed) { work(400); }
+  explicit BusyCluster(u64 seed = 1) : traffic(test, seed) {
+    traffic.recovers = false;  // that takes another genesis file
+    work(400);
+  }
 
   Expected<AuditReport> run_audit(const EntryObserver& observer = {}) {
     return audit(world.cluster(), *this, observer, options);
@@ -30,15 +33,15 @@ struct BusyCluster final : AuditSource {
   // Changes the first such entry.
   void forge(EntryType type, Verdict verdict, const std::function<void(Entry&)>& change) {
     Position position = 1;
-    while (test.entry(position).type() != type || test.entry(position).verdict != verdict) ++position;
-    Entry entry = test.entry(position);
+    while (test.entry_at(position).type() != type || test.entry_at(position).verdict != verdict) ++position;
+    Entry entry = test.entry_at(position);
     change(entry);
     journal.at(position) = encode_entry(entry);
   }
 
   // No rule looks at the references of transfers.
   void change_a_reference(Position from) {
-    while (test.entry(from).type() != EntryType::transfer) --from;
+    while (test.entry_at(from).type() != EntryType::transfer) --from;
     journal.at(from).at(EntryHead::encoded_bytes - 1) ^= 1;
   }
 
@@ -72,6 +75,7 @@ struct BusyCluster final : AuditSource {
       work(3);
       CommandBody body;
       for (const AccountId account : accounts) body.reads.emplace_back(ReadBalance{account});
+      if (test.state().due_hold(test.time())) test.block();
       const GatewayResult result = test.execute(test.command_of(gateway, body));
       if (result.disposition != Disposition::executed) return failure("not admitted");
       for (const ReadResult& read : result.reads) results.push_back({result.position, read});
@@ -144,6 +148,29 @@ TEST(Audit, HoldsARecoveredJournalToTheRootInItsGenesisFile) {
     EXPECT_FALSE(passes());
     genesis.descent->journal_size = 1'000'000;
     EXPECT_FALSE(passes());
+  }
+}
+
+TEST(Audit, FollowsTheLeapsInItsGenesisFileAndNoOthers) {
+  BusyCluster cluster;
+  Genesis genesis = cluster.world.cluster().genesis();
+  Bytes progress;
+  u64 seen = 0;
+  for (int recoveries = 0; recoveries < 2; ++recoveries) {
+    cluster.test.run(fakes::Recovery{cluster.test.time()});
+    EXPECT_THAT(audit(Cluster::from(genesis).value(), cluster, {}).error().message, HasSubstr("do not leap"));
+    cluster.work(400);
+    const BlockHeader header = cluster.newest_header().value();
+    const Numbering positions = cluster.test.state().positions();
+    genesis.descent = Descent{.origin = cluster.world.cluster().id(),
+                              .journal_size = header.journal_size,
+                              .journal_root = header.journal_root,
+                              .renumbering = {positions}};
+    const auto observe = [&](Position position, const auto&...) {
+      EXPECT_EQ(position, positions.number_of(seen++));
+    };
+    const auto report = audit(Cluster::from(genesis).value(), cluster, observe, {.progress = &progress});
+    ASSERT_TRUE(report) << report.error().message;
   }
 }
 
@@ -222,7 +249,7 @@ TEST(Audit, FailsOnAWrongEntryEvenIfItIsAttested) {
   };
   for (const auto& [type, verdict, change, complaint] : forgeries) {
     BusyCluster cluster;
-    cluster.work(600);
+    cluster.work(2000);
     cluster.forge(type, verdict, change);
     EXPECT_THAT(cluster.complaint(), HasSubstr(complaint));
   }

@@ -27,8 +27,11 @@ EntryList entries_of(const TestLedger& test) {
 std::string rows_of(const EntryList& journal, const ExportScope& scope = {}) {
   DetailedExport rows(scope);
   std::string text;
-  for (Position position = 0; position < journal.size(); ++position)
-    text += rows.row(position, journal[position], encode_entry(journal[position]));
+  Position position = 0;
+  for (const Entry& entry : journal) {
+    if (entry.type() == EntryType::recovery) position = entry.amount;
+    text += rows.row(position++, entry, encode_entry(entry));
+  }
   return text;
 }
 
@@ -133,6 +136,17 @@ TEST(CheckersModel, ObjectsToEveryChangedVerdict) {
     if (last.first.atomic && !last.first.ends_call()) continue;
     last.verdict = last.verdict == Verdict::ok ? Verdict::invalid : Verdict::ok;
     ASSERT_EQ(accepted_by_checker(changed), changed.size() - 1) << rows_of({last});
+  }
+}
+
+TEST(CheckersModel, ObjectsToARepeatedStopThatRenewsNothing) {
+  TestLedger test;
+  const Position of_member = test.stop(SuspendMember{1, 0, test.stop(SuspendMember{1, 0}).position}).position;
+  const Position of_gateway = test.stop(StopGateway{2, 0, test.stop(StopGateway{2, 0}).position}).position;
+  for (const Position renewal : {of_member, of_gateway}) {
+    EntryList journal = entries_of(test);
+    journal[renewal].amount = 0;
+    EXPECT_EQ(accepted_by_checker(journal), renewal);
   }
 }
 

@@ -44,7 +44,7 @@ u64 number_in(const nlohmann::json& text) {
 
 void expect_end(const replay::State& state, const nlohmann::json& end) {
   auto accounts = nlohmann::json::array();
-  for (const replay::Account& account : state.accounts) {
+  for (const replay::Account& account : state.accounts.rows) {
     accounts.push_back({account.member, std::to_string(account.balance), std::to_string(account.reserved),
                         to_string(account.state)});
   }
@@ -145,20 +145,25 @@ TEST(Replays, RefuseAnExpiryThatIsEarlyLateOrMissing) {
 }
 
 TEST(Replays, LetABacklogOfExpiriesTakeSeveralBlocks) {
-  TestLedger test;
-  for (const AccountId debit : {0U, 3U})
-    test.call(0, test.call_of(0, std::vector<CallOperation>(600, PlaceHold{{debit, 1, 1}, 1})));
+  constexpr std::size_t holds = 18'000;
+  constexpr std::size_t second_block = holds + limits::expiries_per_block + 1;
+  TestLedger test({.opening = {.accounts = 2, .gateways = 2, .institutions = 2, .balance = holds}});
+  for (GatewayId payer = 0; test.journal().size() < holds; payer = 1 - payer)
+    test.call(payer,
+              test.call_of(payer, std::vector<CallOperation>(1000, PlaceHold{{payer, 1 - payer, 1}, 1})));
   for (int block = 0; block < 2; ++block) {
     test.block(1s);
-    test.call(2, CancelKey{});
+    test.numbered(FundAccount{0, 1});
   }
   EXPECT_EQ(complaint(test, [](auto& /*as they are*/) {}), "none");
-  const auto hurry = [](auto& entries) {
-    entries[2225].seed = entries[2224].seed;
-    entries[2225].time = entries[2224].time;
-    std::swap(entries[2224], entries[2225]);
+  const auto hurry = [](std::vector<Entry>& entries) {
+    entries[second_block].seed = entries[second_block - 1].seed;
+    entries[second_block].time = entries[second_block - 1].time;
+    std::swap(entries[second_block - 1], entries[second_block]);
   };
   EXPECT_THAT(complaint(test, hurry), HasSubstr("not among the expiries"));
+  const auto defund = [](std::vector<Entry>& entries) { entries[second_block - 1].tail = tail::Defunding{}; };
+  EXPECT_THAT(complaint(test, defund), HasSubstr("should have expired"));
 }
 
 TEST(Replays, RefuseAnAtomicCallThatIsHalfDoneOrFailsForNothing) {

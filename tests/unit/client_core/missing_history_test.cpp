@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "fakes/known_bug.hpp"
 #include "unit/client_core/payer_world.hpp"
 
 namespace keelhold::fakes {
@@ -132,7 +131,6 @@ TEST_F(MissingHistory, LostIdsThatAFileHasStopNoKeyAfterASiblingHasPaid) {
   start();
   process->lost_ids = {1, paid};
   process->run_for(2min);
-  const KnownBug known("G712");
   EXPECT_EQ(status_of("new"), PayStatus::decided);
 }
 

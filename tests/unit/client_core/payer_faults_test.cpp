@@ -169,10 +169,10 @@ class FaultRun {
     if (answer.status > PayStatus::already_decided) return;
     SCOPED_TRACE(request.key);
     const Position position = world_.calls_with(request.key).at(0);
-    const Entry first = world_.ledger->entry(position);
+    const Entry first = world_.ledger->entry_at(position);
     std::vector<CallOperation> operations;
     for (u16 index = 0; index < first.first.count; ++index) {
-      operations.push_back(operation_of(world_.ledger->entry(position + index)).value());
+      operations.push_back(operation_of(world_.ledger->entry_at(position + index)).value());
     }
     const std::vector<CallOperation> cancellation{CancelKey{}};
     const bool is_same = operations == request.operations && first.first.atomic == request.atomic;
@@ -184,9 +184,10 @@ class FaultRun {
     if (expected > PayStatus::discarded) return;
     const CallResult& result = answer.result;
     ASSERT_EQ(std::tie(result.id, result.position, result.count, result.time),
-              std::tie(first.first.id, position, first.first.count, first.time));
+              std::tuple(first.first.id, world_.ledger->state().positions().number_of(position),
+                         first.first.count, first.time));
     for (u16 index = 0; index < result.count; ++index) {
-      ASSERT_EQ(result.verdict_of(index), world_.ledger->entry(position + index).verdict);
+      ASSERT_EQ(result.verdict_of(index), world_.ledger->entry_at(position + index).verdict);
     }
     ASSERT_TRUE(answer.is_replay || told_as_new_.insert(position).second);
   }
@@ -195,7 +196,7 @@ class FaultRun {
     std::set<KeyDigest> keys;
     std::set<Reference> marks;
     for (Position position = 0; position < world_.ledger->journal().size(); ++position) {
-      const Entry entry = world_.ledger->entry(position);
+      const Entry entry = world_.ledger->entry_at(position);
       if (!entry.first.is_of_call() || entry.first.index != 0) continue;
       ASSERT_TRUE(keys.insert(entry.first.key).second) << "a key is used again at " << position;
       ASSERT_TRUE(entry.reference == Reference{} || marks.insert(entry.reference).second);

@@ -71,6 +71,7 @@ class PayerProcess final : public LedgerLink {
  public:
   PayerProcess(PayerWorld& world, Files* files, const ProcessOptions& options = {});
 
+  const Numbering& positions() const override { return world_.ledger->state().positions(); }
   bool has_room() const override { return in_flight_ < max_in_flight; }
   void send(u64 admissions, const CommandBody& body, OnResult done, GivesUp gives_up) override;
   void fetch(const BookAfter& start, u16 count, OnPage done) override;

@@ -53,7 +53,7 @@ TEST_F(Reenactments, EndAtTheLastWholeCallClosingOrRunOfExpiries) {
   for (u64 size = 0; size < kept.size(); ++size) {
     Ledger ledger = reenact(test, size).finish().value();
     EXPECT_EQ(ledger.journal().size(), kept[size]);
-    ledger.clearing().skip_lost_ids(test.time());
+    ledger.clearing().skip_lost_numbers(test.time(), test.time());
     ledger.clearing().begin_block(test.time(), test.time(), {});
     ledger.append_written();
     Replay audit(shape.opening, shape.ring);

@@ -47,7 +47,7 @@ NAMES(tail::VoidIds, "void_ids");
 NAMES(tail::Funding, "funding");
 NAMES(tail::Defunding, "defunding");
 NAMES(tail::Admission, "admission gateway member key");
-NAMES(tail::Revocation, "revocation gateway");
+NAMES(tail::Revocation, "revocation gateway key along_with");
 NAMES(tail::MemberAdded, "member_added member");
 NAMES(tail::Limits, "limits member changes");
 NAMES(tail::Suspension, "suspension member");
@@ -57,6 +57,7 @@ NAMES(tail::WindowClosed, "window_closed window");
 NAMES(tail::WindowSettled, "window_settled window");
 NAMES(tail::SetTime, "set_time not_before");
 NAMES(tail::Version, "version version");
+NAMES(tail::Recovery, "recovery date");
 
 NAMES(GatewayCommand, "gateway version gateway key nonce admissions operations body");
 NAMES(CommandBody, "body calls reads");
@@ -103,8 +104,7 @@ NAMES(FilledIn, "filled_in index debit credit amount");
 NAMES(DeclinedRead, "declined verdict");
 NAMES(BalanceReading, "balance balance reserved state newest_entry");
 NAMES(MemberReading, "member member suspension resumptions sequence window debt limits first_book");
-NAMES(BookReading, "book last_id dropped_to format1 format1_ended admissions set_back_from reused");
-NAMES(ReusedNumbers, "reused first_position first_account since");
+NAMES(BookReading, "book last_id dropped_to format1 format1_ended admissions set_back_from");
 NAMES(Format1Book, "format1 last_id last_payment last_origin");
 NAMES(WindowReading, "window state totals entry");
 NAMES(OperatorResult, "result disposition verdict position next_serial first_account report");
@@ -237,7 +237,8 @@ Json page_fields(MemberId member, const EntryPage& page) {
 Json end_fields(const TestLedger& test) {
   const LedgerState& state = test.state();
   Json fields{{"journal_root", to_hex(test.journal_root())}};
-  for (AccountId number = 0; number < state.accounts().size(); ++number) {
+  for (u64 index = 0; index < state.accounts().size(); ++index) {
+    const AccountId number = state.accounts().numbers.number_of(index);
     const AccountRow row = state.accounts()[number];
     fields["accounts"].push_back(
         {state.owner_of(number).id, json_of(row.balance), json_of(row.reserved), json_of(row.state)});
@@ -271,8 +272,8 @@ std::vector<std::string> case_lines(std::string_view name, const TestLedger& tes
         fields_of(test, step.input), fields_of(step.output));
     for (; position < step.journal_size; ++position) {
       const Bytes& bytes = test.journal()[position];
-      add("entry", {{"position", json_of(position)},
-                    {"fields", json_of(test.entry(position))},
+      add("entry", {{"position", json_of(test.state().positions().number_of(position))},
+                    {"fields", json_of(test.entry_at(position))},
                     {"bytes", to_hex(bytes)},
                     {"leaf", to_hex(entry_leaf(bytes))}});
     }

@@ -290,11 +290,12 @@ TEST_F(LedgerCases, HoldsExpireEarliestFirst) {
   EXPECT_EQ(test.entry(3).tail, EntryTail(tail::Expiry{sooner}));
   EXPECT_EQ(test.entry(4).tail, EntryTail(tail::Expiry{later}));
   order(SetTime{});
-  EXPECT_EQ(does(1, CaptureHold{old_era}), no_open_hold);
-  done(0, PlaceHold{{0, 1, 8}, 1});
-  EXPECT_EQ(row(0).reserved, 12U);
+  EXPECT_EQ(test.call(1, CaptureHold{old_era}).disposition, Disposition::deferred);
   test.block();
   EXPECT_EQ(test.last_entry().tail, EntryTail(tail::Expiry{old_era}));
+  EXPECT_EQ(does(1, CaptureHold{old_era}), no_open_hold);
+  done(0, PlaceHold{{0, 1, 8}, 1});
+  test.block();
   EXPECT_EQ(row(0).reserved, 8U);
 }
 

@@ -28,7 +28,7 @@ void expect_sound_runs(u64 first_seed, u64 runs) {
     ASSERT_TRUE(checked) << "seed " << seed << ": " << checked.error().message;
     std::set<std::pair<BookId, KeyDigest>> keys;
     for (Position position = 0; position < test.journal().size(); ++position) {
-      const Entry entry = test.entry(position);
+      const Entry entry = test.entry_at(position);
       types.insert(entry.type());
       verdicts.insert(entry.verdict);
       ASSERT_TRUE(!entry.first.ends_call() || keys.emplace(entry.first.book, entry.first.key).second) << seed;
@@ -104,15 +104,23 @@ TEST(StolenKeys, AddAMegabyteAndFillNoOtherMembersTables) {
 }
 
 TEST(StolenKeys, CannotMakeABlockBeginWithUnboundedWork) {
-  TestLedger test;
-  for (const AccountId debit : {0, 3}) {
-    test.call(0, test.call_of(0, std::vector<CallOperation>(600, PlaceHold{{debit, 1, 1}, 1})));
+  constexpr u64 holds = 20'000;
+  TestLedger test({.opening = {.accounts = 2, .gateways = 2, .institutions = 2, .balance = holds / 2}});
+  for (GatewayId payer = 0; test.journal().size() < holds; payer = 1 - payer) {
+    test.call(payer,
+              test.call_of(payer, std::vector<CallOperation>(1000, PlaceHold{{payer, 1 - payer, 1}, 1})));
   }
   test.block(1s);
-  EXPECT_EQ(test.journal().size(), 1200 + limits::expiries_per_block);
-  EXPECT_EQ(test.call(1, CaptureHold{1199}).verdict, Verdict::no_open_hold);
+  EXPECT_EQ(test.journal().size(), holds + limits::expiries_per_block);
+  // Nothing is judged by money that due holds still reserve. A stolen key can be revoked meanwhile.
+  EXPECT_EQ(test.call(1, CaptureHold{holds - 1}).disposition, Disposition::deferred);
+  EXPECT_EQ(test.call(1, MakeTransfer{1, 0, holds / 2}).disposition, Disposition::deferred);
+  EXPECT_EQ(test.numbered(DefundAccount{0, holds / 2}).disposition, Disposition::deferred);
+  EXPECT_EQ(test.numbered(RevokeGateway{0}).disposition, Disposition::executed);
   test.block();
   EXPECT_EQ(test.state().holds().size(), 0U);
+  EXPECT_EQ(test.call(1, CaptureHold{holds - 1}).verdict, Verdict::no_open_hold);
+  EXPECT_EQ(test.call(1, MakeTransfer{1, 0, holds / 2}).verdict, Verdict::ok);
   EXPECT_TRUE(check_invariants(test));
 }
 

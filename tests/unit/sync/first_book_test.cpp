@@ -13,6 +13,8 @@ std::vector<TransferId> first_ids(const std::optional<Descent>& descent) {
   genesis.descent = descent;
   const Cluster cluster = Cluster::from(genesis).value();
   Ledger ledger = Ledger::open(cluster, {});
+  if (descent) ledger.clearing().skip_lost_numbers({}, fakes::start_of_time);
+  ledger.append_written();
   StateMachine state = StateMachine::restore(cluster, StateMachine::first_snapshot(cluster, ledger)).value();
   for (const GatewayId gateway : {0, 1}) {
     const Request admission = keys.request(numbered_command(gateway + 1, AdmitGateway{gateway, 0, {1}}));
