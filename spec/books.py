@@ -9,7 +9,8 @@ Any gateway may be sent any key at any time. Key 0 is sent with two contents, on
 withhold, reorder and replay signed calls. The ring drops its oldest row at any moment, which covers every size, 0 too, and
 whatever other books do. A gateway's cache and process are one value, so a copy is a backup, a twin and a machine restored with its
 memory at once. With TICKS, keys are kept for one tick, and key 1 is a dated key, whose date may lie ahead.
-With SET_BACK=1, operators may once set the ledger's time back to 0.
+With SET_BACK=1, operators may once set the ledger's time back to 0. With FAR=1 the dated key is key 0, and lies so far ahead
+that it is paid like a text at first.
 """
 
 import random
@@ -19,7 +20,7 @@ from functools import partial
 from itertools import permutations, product
 from typing import NamedTuple
 
-HOLDS = ["KEYS=1 FAULTS=1 TICKS=0", "KEYS=2 FAULTS=0 TICKS=0", "KEYS=1 FAULTS=0 TICKS=2"]
+HOLDS = ["KEYS=1 FAULTS=1 TICKS=0", "KEYS=2 FAULTS=0 TICKS=0", "KEYS=1 FAULTS=0 TICKS=2", "KEYS=1 FAULTS=0 TICKS=3 FAR=1"]
 ONE_KEY, ONE_FAULT, TWO_KEYS_AND_A_FAULT = "KEYS=1 FAULTS=0 TICKS=0", "KEYS=1 FAULTS=1 TICKS=0", "KEYS=2 FAULTS=1 TICKS=0"
 # Each rule, the size at which it is broken, and what is done in its place.
 BREAKS = {
@@ -45,8 +46,9 @@ BREAKS = {
     "reach": ("KEYS=1 FAULTS=0 TICKS=1", "the cache reaches back one tick too little"),
     "no_future_dates": ("KEYS=2 FAULTS=0 TICKS=1", "a dated key is paid before its date"),
     "set_back": ("KEYS=2 FAULTS=0 TICKS=1 SET_BACK=1", "a key's date counts although the time has been set back across it"),
+    "far_dates": ("KEYS=1 FAULTS=0 TICKS=1 FAR=1", "a key that may have been paid like a text is sought from its date on"),
 }
-KEPT_TICKS, DATED_KEY, DATE = 1, 1, 1
+KEPT_TICKS, UNDATED_LEAD = 1, 2
 SINGLE, BATCH, THEFT = 1, 2, 3  # contents
 
 
@@ -146,6 +148,8 @@ class Model:
         self.keys, self.faults, self.ticks = numbers["KEYS"], numbers["FAULTS"], numbers["TICKS"]
         self.walks = numbers.get("WALKS", 0)
         self.sets_back = numbers.get("SET_BACK", 0)
+        self.is_far = numbers.get("FAR", 0)
+        self.dated_key, self.date = (0, UNDATED_LEAD + 1) if self.is_far else (1, 1)
         self.max_at_doors = 4 if self.walks else 2
         self.broken = next((word.removeprefix("BREAK_") for word in words if word.startswith("BREAK_")), "")
         assert not self.broken or self.broken in BREAKS, list(BREAKS)
@@ -153,11 +157,13 @@ class Model:
     # ---- The truth ----
 
     def is_dated(self, key: int) -> bool:
-        return self.ticks > 0 and key == DATED_KEY
+        return self.ticks > 0 and key == self.dated_key
 
     def binding(self, world: World, key: int, since: int) -> Entry | None:
         """The entry that the key stands for."""
-        since = 0 if self.is_dated(key) else since
+        if self.is_dated(key):
+            # A far key is sent like a text only at time 0, and is kept from then, however long a door withholds it.
+            since = self.date if self.is_far and world.time > KEPT_TICKS else 0
         return next((entry for entry in world.journal if entry.key == key and entry.time >= since), None)
 
     def answer(self, world: World, key: int, contents: int, since: int, first: int) -> None:
@@ -245,8 +251,9 @@ class Model:
 
     def take_in(self, world: World, gateway: Gateway, key: int, contents: int) -> Gateway | None:
         """Answers from the cache, or makes a call. None is a refusal: the cache is cold, or the key's date lies ahead."""
-        not_before = DATE if self.is_dated(key) else 0
+        not_before = self.date if self.is_dated(key) else 0
         trusts_date = not_before > (0 if self.broken == "set_back" else gateway.set_back_from)
+        trusts_date &= not_before <= world.time - KEPT_TICKS + UNDATED_LEAD or self.broken == "far_dates"
         since = not_before if trusts_date else max(0, world.time - KEPT_TICKS)
         reach = since + (self.broken == "reach")
         if not (gateway.is_whole or (gateway.cache and gateway.cache[0].time < reach) or self.broken == "warm_cache"):
@@ -254,7 +261,7 @@ class Model:
         if found := [entry for entry in self.find(gateway.cache, key, contents) if entry.time >= reach]:
             self.answer(world, key, contents, since, found[-1 if self.broken == "oldest_entry" else 0].first)
             return gateway
-        if world.time < not_before and self.broken != "no_future_dates":
+        if world.time < not_before <= world.time + UNDATED_LEAD and self.broken != "no_future_dates":
             return None
         read_to = 999 if self.broken == "random_keys_read" else gateway.end
         return gateway._replace(waiting=(Call(key, contents, read_to, gateway.admission, since, False),))
@@ -325,7 +332,7 @@ class Model:
     def check_progress(self, world: World) -> None:
         """With no more faults, either gateway alone gets every key its verdict, with one command each and nobody's help."""
         for gateway in world.gateways:
-            now = world._replace(time=max(world.time, DATE) if self.ticks else 0)
+            now = world._replace(time=max(world.time, self.date) if self.ticks else 0)
             for key in range(self.keys):
                 gateway = self.meet(now, gateway)._replace(waiting=())
                 while (further := read_back(now, read_on(now, gateway))) != gateway:

@@ -9,7 +9,7 @@ took transfers for up to half a second.
 
 **Fix.** `/v1/health` says 503 while a payment that the doors of f+1 seats have refused has waited for about 5 s. A replica that is full says so in its first message to a door.
 
-**What remains.** A gateway with no payment waiting cannot know, and says 200. A door that opens on the word of f hostile replicas and one honest one takes transfers until the first messages of f more have come.
+**What remains.** [G862](g862-an-idle-gateway-calls-itself-healthy.md) fixed the gateway with no payment waiting. A door that opens on the word of f hostile replicas and one honest one takes transfers until the first messages of f more have come.
 
 **Tests.** `RefusedPayments.AreReportedUntilTheyAreMade`, `RefusedPayments.AreNotReportedOnOneSeatsWord`, `FullVaults.ANewDoorHearsOfItBeforeItOpens`, and the mutant `new-door-not-told-of-full-vaults`. The 503 itself was seen by hand, on real processes with two seats' vaults stopped.
 

@@ -52,6 +52,15 @@ std::vector<BookId> needed_books(const Books& books) {
   return ids;
 }
 
+void check_payments(const Exchange& exchange, Position position) {
+  exchange.backend.gateway.probe_payments(exchange.deadline, [=](bool are_taken) {
+    if (are_taken) return check_books(exchange, needed_books(exchange.backend.books), position);
+    exchange.respond(refusal({problems::unavailable,
+                              "Doors refuse payments: the cluster is overloaded, or its vaults are full. "
+                              "Reads are answered, and waiting payments are sent again."}));
+  });
+}
+
 }  // namespace
 
 void get_health(const HttpRequest& /*request*/, Exchange exchange) {
@@ -62,13 +71,7 @@ void get_health(const HttpRequest& /*request*/, Exchange exchange) {
           return exchange.respond(refusal(
               {problems::unavailable, problem_of(readings.error(), backend.gateway.trouble()).detail}));
         }
-        if (backend.gateway.router().are_payments_refused()) {
-          return exchange.respond(
-              refusal({problems::unavailable,
-                       "Doors refuse payments: the cluster is overloaded, or its vaults are full. "
-                       "Reads are answered, and waiting payments are sent again."}));
-        }
-        check_books(exchange, needed_books(backend.books), readings->position);
+        check_payments(exchange, readings->position);
       });
 }
 

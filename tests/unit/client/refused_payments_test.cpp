@@ -111,6 +111,22 @@ TEST_F(RefusedPayments, AreReportedUntilTheyAreMade) {
   EXPECT_FALSE(gateway()->router().are_payments_refused());
 }
 
+TEST_F(RefusedPayments, AreReportedByAGatewayThatHasSentNone) {
+  const auto are_taken = [&] {
+    std::optional<bool> answer;
+    gateway()->probe_payments(in(2s), [&](bool told) { answer = told; });
+    run_for(3s);
+    return answer.value();
+  };
+  refuse_payments();
+  const Position before = read(0)->position;
+  EXPECT_FALSE(are_taken());
+  is_full = false;
+  run_for(3s);
+  EXPECT_TRUE(are_taken());
+  EXPECT_EQ(read(0)->position, before);
+}
+
 TEST_F(RefusedPayments, AreNotReportedOnOneSeatsWord) {
   service.manners[first_seat()].refuses = RefusalReason::busy;
   service.is_stalled = true;
