@@ -206,7 +206,7 @@ export class Gateway {
       throw new TypeError("The idempotency key must be a string of 1 to 255 ASCII characters without spaces.");
     }
     const fields = { ...gatewayHeader(via), "Idempotency-Key": key, "Content-Type": "application/json" };
-    const text = JSON.stringify(body, (_, value) => (typeof value === "bigint" ? String(value) : value));
+    const text = JSON.stringify(body, toWire);
     const result = await this.insist(path, fits, "POST", fields, text);
     // A refusal speaks for its own attempt alone, and a proxy may have made others. Only one that is about the contents
     // covers those too, since every attempt shares them: a 422, or the 404 for a return's original.
@@ -242,6 +242,12 @@ export class Gateway {
 /** `told` is from the last 2xx. A later refusal keeps its id, and says what to change. */
 function outcomeOf({ refusal, trouble }: Attempts, told: any): any {
   return told && !refusal ? told : { ...told, status: "unknown", detail: trouble };
+}
+
+/** JSON has only null for NaN and Infinity, and a gateway takes that for a field that is absent. */
+function toWire(name: string, value: unknown): unknown {
+  if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`${name} must be a whole number, not ${value}.`);
+  return typeof value === "bigint" ? String(value) : value;
 }
 
 function entryPath(position: bigint): string {

@@ -26,6 +26,13 @@ test("it retries the very same request until the outcome is final, and loses no 
   assert.deepEqual(seen, Array(5).fill('6 rent {"debit":"0","credit":"1","amount":"4611686018427387905"}'));
 });
 
+test("a number that JSON would drop is not sent", async () => {
+  for (const credit_member of [NaN, Infinity]) {
+    const refused = (gateway) => assert.rejects(gateway.transfer("rent", { ...payment, credit_member }), TypeError);
+    assert.deepEqual((await against([settled], refused))[1], []);
+  }
+});
+
 test("patience beyond the longest timer aborts no attempt", async () => {
   // An abort is only noted, since a call with such patience would otherwise never end.
   const realFetch = globalThis.fetch;
