@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "client/default_books.hpp"
 #include "cluster/data_folders.hpp"
 #include "cluster/provision.hpp"
 #include "os/descriptor.hpp"
@@ -30,6 +31,7 @@ Expected<> sync_tree(const fs::path& root) {
     if (!file || ::fsync(file.get()) != 0) return system_failure("cannot sync", path.native());
     return {};
   };
+  if (!fs::is_directory(root)) return sync(root);
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(root)) {
     if (!entry.is_symlink()) KEELHOLD_TRY(sync(entry.path()));
   }
@@ -161,6 +163,16 @@ Expected<> discard_next_cluster(const ClusterDirectory& directory) {
   if (!entries->empty()) KEELHOLD_TRY(sync_names(next));
   fs::remove_all(next);
   return sync_names(directory.root());
+}
+
+Expected<> copy_gateways_notes(const ClusterDirectory& from, const ClusterDirectory& to) {
+  for (const char* name : {"gateways", default_books_name}) {
+    if (!fs::exists(from.root() / name)) continue;
+    fs::copy(from.root() / name, to.root() / name,
+             fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+    KEELHOLD_TRY(sync_tree(to.root() / name));
+  }
+  return {};
 }
 
 Expected<> commit_changeover(const ClusterDirectory& directory, const Changeover& changeover) {

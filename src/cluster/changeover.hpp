@@ -19,6 +19,10 @@ Expected<> begin_changeover(const ClusterDirectory& directory, const Changeover&
 // Removes what has been made aside. Fails, and removes nothing, if anything there is not a recovery's own.
 Expected<> discard_next_cluster(const ClusterDirectory& directory);
 
+// For a new directory that gets the gateways' keys. It needs their notes too, or a repeat there would pay
+// again.
+Expected<> copy_gateways_notes(const ClusterDirectory& from, const ClusterDirectory& to);
+
 // Syncs the new cluster, and marks it.
 Expected<> commit_changeover(const ClusterDirectory& directory, const Changeover& changeover);
 

@@ -142,6 +142,12 @@ Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, con
     }
     KEELHOLD_TRY(note_survivors(*cluster, lost, survivors, next));
   }
+  if (directory.root() != lost.root() && !plan->keys) {
+    // A recovery in place leaves them beside the folder that it makes.
+    const fs::path root = fs::canonical(lost.root());
+    const ClusterDirectory served(root.filename() == kept_name(cluster->id()) ? root.parent_path() : root);
+    KEELHOLD_TRY(copy_gateways_notes(served, directory));
+  }
   // It may have been started while its journal was executed again.
   KEELHOLD_TRY(check_silent(*cluster, lost));
   return commit_changeover(directory, changeover);
