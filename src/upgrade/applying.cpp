@@ -19,7 +19,10 @@
 #include "upgrade/default_notes.hpp"
 #include "upgrade/home_census.hpp"
 #include "upgrade/proposal.hpp"
+#include "upgrade/set_aside.hpp"
 #include "upgrade/staleness.hpp"
+#include "upgrade/undoing.hpp"
+#include "vault/shell/bucket_config.hpp"
 #include "warden/shell/office.hpp"
 #include "witness/copy_files.hpp"
 #include "witness/shell/run.hpp"
@@ -38,39 +41,6 @@ constexpr std::string_view for_missing_segments =
     "stores "
     "are "
     "whole, --ignore-seat leaves this one to be fetched from them";
-
-Expected<> sync_names(const fs::path& folder) {
-  return open_disk_files(folder).and_then([](const auto& files) { return files->sync_names(); });
-}
-
-// An upgrade to format 2 may have left its own files in before-upgrade/.
-fs::path kept_folder(const fs::path& home, format1::Format format) {
-  return format == 1 ? home / before_upgrade_name
-                     : home / before_upgrade_name / fmt::format("format-{}", format);
-}
-
-fs::path gathering_folder(const fs::path& home, format1::Format format) {
-  return kept_folder(home, format) += partial_suffix;
-}
-
-// Afterwards before-upgrade/ has the old files with these names, and `home` has none. Once that folder has
-// its name, whatever else bears one of them is what an interrupted run has written.
-Expected<> set_aside(const fs::path& home, format1::Format format, const std::vector<std::string>& names) {
-  const fs::path kept = kept_folder(home, format);
-  if (!fs::exists(kept)) {
-    const fs::path gathering = gathering_folder(home, format);
-    KEELHOLD_TRY(sync_names(gathering));
-    for (const std::string& name : names) {
-      if (fs::exists(home / name)) fs::rename(home / name, gathering / name);
-    }
-    KEELHOLD_TRY(sync_names(gathering));
-    KEELHOLD_TRY(sync_names(home));
-    fs::rename(gathering, kept);
-  }
-  KEELHOLD_TRY(sync_names(kept.parent_path()));
-  for (const std::string& name : names) fs::remove_all(home / name);
-  return {};
-}
 
 // A kill in store_file() leaves its temporary file, under a name that no later call uses.
 void remove_leftovers_of(const fs::path& file) {
@@ -123,8 +93,8 @@ class Applier {
     remove_leftovers_of(directory_.root() / default_books_name);
     for (const fs::path& file : {directory_.plan(), directory_.applied_upgrade()}) remove_leftovers_of(file);
     for (const Home& home : homes_) {
-      for (const fs::path& file :
-           {home.config_file, home.path / upgrade_mark_name, home.path / "store-in-use"})
+      for (const fs::path& file : {home.config_file, home.path / upgrade_mark_name,
+                                   home.path / converted_files_name, home.path / "store-in-use"})
         remove_leftovers_of(file);
     }
     KEELHOLD_TRY(fence());
@@ -267,7 +237,7 @@ class Applier {
     std::vector<fs::path> folders;
     for (const Home* home : store_fillers_) {
       folders.push_back(std::get<AgentConfig>(home->config).store);
-      KEELHOLD_TRY(sync_names(folders.back()));
+      if (!is_bucket_file(folders.back())) KEELHOLD_TRY(sync_names(folders.back()));
     }
     FirstStores stores(TreeShape(cluster_), folders, available_cores());
     for (SegmentNumber number = 0; !folders.empty() && number < roots_.size(); ++number) {
@@ -283,8 +253,10 @@ class Applier {
       if (host != nullptr && std::ranges::count(folders, host->store) > 0 && fs::exists(home->path / "key"))
         KEELHOLD_TRY(adopt_store(cluster_, *host, home->path));
     }
-    for (const Home* home : store_fillers_)
-      KEELHOLD_TRY(give_to_owner_of(home->path, std::get<AgentConfig>(home->config).store));
+    for (const Home* home : store_fillers_) {
+      const fs::path& store = std::get<AgentConfig>(home->config).store;
+      if (!is_bucket_file(store)) KEELHOLD_TRY(give_to_owner_of(home->path, store));
+    }
     return {};
   }
 
@@ -350,6 +322,7 @@ class Applier {
 
   Expected<> convert(const Home& home) {
     KEELHOLD_TRY(std::visit([&](const auto& config) { return convert(home.path, config); }, home.config));
+    KEELHOLD_TRY(note_converted_files(home));
     KEELHOLD_TRY(give_to_owner_of(home.path, home.path));
     return store_file(home.path / upgrade_mark_name, encode(digest_of(terms_)), Readers::everyone);
   }
@@ -368,7 +341,7 @@ class Applier {
   }
 
   Expected<> convert(const fs::path& home, const WardenConfig& config) {
-    KEELHOLD_TRY(set_aside(home, format_, {"state", "marks", upgrade_mark_name}));
+    KEELHOLD_TRY(set_aside(home, format_, replaced_names(config)));
     const bool is_unused = has_unused_key(home, config.settings.seat);
     // A later warden that has not started yet begins its term as any does.
     if (is_unused ? !is_first_warden(config.settings.seat) : !fs::exists(home / "key")) return {};
@@ -385,9 +358,7 @@ class Applier {
   }
 
   Expected<> convert(const fs::path& home, const AgentConfig& config) {
-    KEELHOLD_TRY(
-        set_aside(home, format_,
-                  {"warden-record", "warden-marks", approval_memory, "disks", "witness", upgrade_mark_name}));
+    KEELHOLD_TRY(set_aside(home, format_, replaced_names(config)));
     const auto files = folders_.open(home);
     KEELHOLD_TRY(files);
     KEELHOLD_TRY(write_mirrored(**files, approval_memory, encode(motion_.approval())));

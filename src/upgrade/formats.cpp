@@ -65,7 +65,9 @@ Expected<> write_format_line(const fs::path& toml_file, FormatLine line) {
   static const std::regex any_line(R"((^|\n)[ \t]*["']?format["']?[ \t]*=[^\n]*\n?)");
   const auto text = load_toml(toml_file);
   KEELHOLD_TRY(text);
-  const std::string changed = text_of(line) + "\n" + std::regex_replace(*text, any_line, "$1");
+  const bool has_no_line = line.stage == UpgradeStage::old && line.format == 1;
+  const std::string changed =
+      (has_no_line ? "" : text_of(line) + "\n") + std::regex_replace(*text, any_line, "$1");
   return changed == *text ? Expected<>{} : store_file(toml_file, bytes_of(changed), Readers::everyone);
 }
 

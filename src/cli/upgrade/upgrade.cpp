@@ -7,6 +7,7 @@
 #include "upgrade/applying.hpp"
 #include "upgrade/home_census.hpp"
 #include "upgrade/proposal.hpp"
+#include "upgrade/undoing.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -23,6 +24,7 @@ struct Options {
   fs::path motion;
   fs::path into;
   fs::path from;
+  bool undoes = false;
 };
 
 class UpgradeCommand {
@@ -48,7 +50,7 @@ class UpgradeCommand {
     };
     const bool are_current = count(UpgradeStage::current) == std::ssize(*lines);
     const bool is_applied = fs::exists(directory_.applied_upgrade());
-    if (is_applied && are_current) {
+    if (is_applied && are_current && !options_.undoes) {
       const auto motion = load_signed_upgrade(cluster_.id(), directory_.applied_upgrade());
       KEELHOLD_TRY(motion);
       const auto is_due = [&](const Home& home) { return needs_converting(home, directory_, *motion); };
@@ -56,7 +58,7 @@ class UpgradeCommand {
         return report_earlier_upgrade(std::get<Upgrade>(motion->matter).terms);
     }
     if (format_ == stored_format) {
-      if (are_current && options_.from.empty()) return report_nothing_to_do();
+      if (are_current && options_.from.empty() && !options_.undoes) return report_nothing_to_do();
       return failure(
           "nothing shows that an earlier release made {}: each TOML file there must name the format that it "
           "was made in",
@@ -64,6 +66,7 @@ class UpgradeCommand {
     }
     const auto locks = lock_stopped(directory_, homes_);
     KEELHOLD_TRY(locks);
+    if (options_.undoes) return undo();
     if (!options_.from.empty()) return apply(ClusterDirectory(options_.from));
     const bool has_begun = count(UpgradeStage::fenced) > 0 || is_applied;
     const bool writes_here = !options_.only_examine && options_.into.empty();
@@ -238,6 +241,14 @@ class UpgradeCommand {
     return {};
   }
 
+  Expected<> undo() {
+    KEELHOLD_TRY(undo_upgrade(cluster_, directory_, homes_, format_));
+    output_.json["outcome"] = "undone";
+    output_.say("{} is in format {} again, and ready for the old release.", directory_.root().string(),
+                format_);
+    return {};
+  }
+
   const Options& options_;
   const ClusterDirectory directory_;
   const ClusterDirectory own_handout_;
@@ -295,6 +306,10 @@ Action upgrade_command(CLI::App& command) {
       .add_option("--vault", options->vaults,
                   "For many machines: a seat's store, or a vault host's disks of format 1; repeat it")
       ->type_name("DIR");
+  command
+      .add_flag("--undo", options->undoes,
+                "Put this machine's old files back, unless this release has run here")
+      ->excludes(images, survivors, into, examine, "--from");
   return [options](Output& output) { return upgrade(*options, output); };
 }
 

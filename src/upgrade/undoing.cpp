@@ -1,0 +1,80 @@
+#include "upgrade/undoing.hpp"
+
+#include "upgrade/home_census.hpp"
+#include "upgrade/set_aside.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<std::string> replaced_in(const Home& home) {
+  return std::visit([](const auto& config) { return replaced_names(config); }, home.config);
+}
+
+Expected<Bytes> digest_of_files(const Home& home) {
+  std::set<fs::path> paths;
+  for (const std::string& name : replaced_in(home)) {
+    if (name != upgrade_mark_name) paths.insert(home.path / name);
+    if (fs::is_directory(home.path / name))
+      paths.insert(fs::recursive_directory_iterator(home.path / name), {});
+  }
+  Digest digest{};
+  for (const fs::path& path : paths) {
+    if (!fs::is_regular_file(path)) continue;
+    const auto contents = load_file(path, fs::file_size(path));
+    KEELHOLD_TRY(contents);
+    digest = sha256({digest, encode(path.lexically_relative(home.path).string()), *contents});
+  }
+  return encode(digest);
+}
+
+// A home that joined later has no old files, and may have voted.
+Expected<> check_has_not_run(const Home& home, const Motion& applied, format1::Format format) {
+  const bool is_marked = has_mark_of(home, applied);
+  if (!is_marked && (home.line.stage != UpgradeStage::current || !is_in_use(home))) return {};
+  if (!is_marked || !fs::exists(kept_folder(home.path, format)))
+    return failure("{} has no files of the old release, so there is no way back", home.path.string());
+  const auto digest = digest_of_files(home);
+  KEELHOLD_TRY(digest);
+  if (load_file(home.path / converted_files_name, kib) == *digest) return {};
+  return failure("this release has run in {}, so there is no way back", home.path.string());
+}
+
+}  // namespace
+
+Expected<> note_converted_files(const Home& home) {
+  return digest_of_files(home).and_then([&](const Bytes& digest) {
+    return store_file(home.path / converted_files_name, digest, Readers::everyone);
+  });
+}
+
+Expected<> undo_upgrade(const Cluster& cluster, const ClusterDirectory& directory,
+                        const std::vector<Home>& homes, format1::Format format) {
+  KEELHOLD_TRY(check_no_home_is_missing(cluster, directory, homes));
+  if (fs::exists(directory.applied_upgrade())) {
+    const auto applied = load_signed_upgrade(cluster.id(), directory.applied_upgrade());
+    KEELHOLD_TRY(applied);
+    if (!fs::exists(kept_folder(directory.root(), format)))
+      return failure("{} is gone, so there is no way back", kept_folder(directory.root(), format).string());
+    for (const Home& home : homes) KEELHOLD_TRY(check_has_not_run(home, *applied, format));
+  } else if (std::ranges::any_of(homes, [&](const Home& home) {
+               return home.line.stage == UpgradeStage::current || fs::exists(kept_folder(home.path, format));
+             })) {
+    return failure("{} is missing: put it back", directory.applied_upgrade().string());
+  }
+  const auto write_lines = [&](UpgradeStage stage) -> Expected<> {
+    for (const Home& home : homes) KEELHOLD_TRY(write_format_line(home.config_file, {stage, format}));
+    return fs::exists(directory.plan()) ? write_format_line(directory.plan(), {stage, format}) : Expected<>{};
+  };
+  KEELHOLD_TRY(write_lines(UpgradeStage::fenced));
+  for (const Home& home : homes) {
+    KEELHOLD_TRY(put_back(home.path, format, replaced_in(home)));
+    fs::remove(home.path / converted_files_name);
+  }
+  fs::remove(directory.applied_upgrade());
+  KEELHOLD_TRY(put_back(directory.root(), format, {directory.images().filename()}));
+  return write_lines(UpgradeStage::old);
+}
+
+}  // namespace keelhold
