@@ -48,7 +48,8 @@ def test_all_that_clearing_keeps_outlives_two_recoveries(new_cluster, new_gatewa
     for from_store in (False, True):
         if from_store:
             # Payments within one member change no total, and push all the rest into a sealed segment.
-            last = bystander.batch("filler", 150 * [Payment(3, 7, 1), Payment(7, 3, 1)])[0].position
+            last = cluster.json("audit")["entries"]
+            bystander.batch("filler", 150 * [Payment(3, 7, 1), Payment(7, 3, 1)])
             more = -(last + 300) % 256
             bystander.batch("declines", (more + 256) * [Payment(3, 3, 1)])
             wait_until("a store has them", lambda end=last + 300 + more: len(list(store_of(cluster, 0).glob("segment/*/*/*/*"))) > end >> 8)
