@@ -10,6 +10,7 @@
 After a slow part the next door is asked, so a hostile one cannot set the pace.
 
 That alone was not enough. The query still became overdue after a second, and the search then asked for each part three times. So parts that come at 0.5 Mbit/s keep it young, and the search asks for short copies too.
+And the first version shortened a query after it was signed. The unit tests' doors check no signature, so only real processes showed that. The test now checks it.
 
 **Rejected.** Waiting while bytes arrive: a hostile door could drip them. Shrinking parts whenever one is slow: a store that takes seconds for any read would then be read in the smallest parts. Starting every page small: a round trip more on every good link.
 

@@ -134,7 +134,7 @@ def test_honest_survivors_have_a_way_on_when_one_is_far_behind(cluster):
     lose_disks(cluster, 0, 1)
     refusal = cluster.run("recover", "--accept-locks", 3, "--accept-locks", 2, check=False).stderr
     assert "--trust-seat 2" in refusal.partition("--leave-out-unconfirmed")[0], refusal
-    assert cluster.json("recover", "--examine", "--trust-seat", 2)["entries"] - cluster.shape.gateways > saved["position"]
+    assert cluster.json("recover", "--examine", "--trust-seat", 2)["entries"] - 1 - cluster.shape.gateways > saved["position"]
     advice = cluster.run("recover", "--examine", "--leave-out-unconfirmed").stdout
     assert "No gateway sends them again by itself" in advice and "cancel the rest" in advice, "W96"
     shorter = cluster.json("recover", "--leave-out-unconfirmed")
@@ -149,11 +149,11 @@ def test_the_operators_sign_for_the_locks_that_they_accept(cluster):
     lose_disks(cluster, 0, 1)
     assert "--accept-locks" in cluster.run("recover", check=False).stderr
     assert "not among the survivors" in cluster.run("recover", "--accept-locks", 1, check=False).stderr
-    # Each journal ends with the void ids of every book.
+    # Each journal ends with a `recovery` entry, and the void ids of every book.
     shorter = cluster.json("recover", "--examine", "--leave-out-unconfirmed")
-    assert shorter["entries"] - cluster.shape.gateways <= saved[1]["position"] and shorter["left_out_transfers"] > 0 and shorter["intact_logs"] == [3]
+    assert shorter["entries"] - 1 - cluster.shape.gateways <= saved[1]["position"] and shorter["left_out_transfers"] > 0 and shorter["intact_logs"] == [3]
     recovered = cluster.json("recover", "--accept-locks", 2)
-    assert recovered["entries"] - cluster.shape.gateways > saved[1]["position"] and recovered["trusted_seat"] is None
+    assert recovered["entries"] - 1 - cluster.shape.gateways > saved[1]["position"] and recovered["trusted_seat"] is None
     assert "seats [2] are ACCEPTED" in "".join(admin("show", cluster.dir / "genesis")["text"])
 
 

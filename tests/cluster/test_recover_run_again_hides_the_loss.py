@@ -49,6 +49,7 @@ def test_a_directory_from_before_the_first_start_does_not_hide_what_was_saved_si
     cluster.up()
     saved = cluster.transfer(0, 1, 900)
     assert saved["outcome"] == "ok"
+    entries = cluster.json("audit")["entries"]
     cluster.down()
 
     def recover(*flags):
@@ -70,7 +71,7 @@ def test_a_directory_from_before_the_first_start_does_not_hide_what_was_saved_si
             shutil.rmtree(early / disks.relative_to(cluster.dir), ignore_errors=True)
             shutil.copytree(disks, early / disks.relative_to(cluster.dir))
     for said in recover("--examine", *survivors), recover(*survivors):
-        assert kept_entries(said) > saved["position"], said["text"]
+        assert kept_entries(said) >= entries, said["text"]
 
 
 def test_a_recovery_that_never_served_is_not_recovered_into_another_directory(new_cluster, scratch):

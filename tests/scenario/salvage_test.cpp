@@ -80,8 +80,10 @@ TEST_F(Salvages, IdsLeapEvenIfNothingThatSurvivedHasATime) {
   const auto salvaged = salvage_from(disks_of({0, 3}));
   ASSERT_TRUE(salvaged) << salvaged.error().message;
   ASSERT_TRUE(kept_entries().empty());
-  ASSERT_EQ(split_entries(entries).size(), stage().cluster().genesis().opening.gateways);
-  for (const ByteView entry : split_entries(entries))
+  const std::vector<ByteView> leaps = split_entries(entries);
+  ASSERT_EQ(leaps.size(), 1 + stage().cluster().genesis().opening.gateways);
+  EXPECT_EQ(decode_entry(leaps.front()).value().amount, 1'000'000'000'000'000U);
+  for (const ByteView entry : std::span(leaps).subspan(1))
     EXPECT_EQ(decode_entry(entry).value().amount, 999'999'999'999'999U);
 }
 

@@ -161,17 +161,17 @@ Expected<> check_rules(const Opening& opening, const Record& record, Journal jou
   for (const SeenMember& seen : record.members) readings.emplace(seen.position, &seen.reading);
   Replay replay(opening, record.ring);
   for (auto reading = readings.begin();;) {
-    for (; reading != readings.end() && reading->first == replay.position(); ++reading) {
+    for (; reading != readings.end() && reading->first == replay.entries(); ++reading) {
       if (!is_true(*reading->second, replay.state()))
         return failure("member {} was read wrongly at {}", reading->second->member, reading->first);
     }
-    if (replay.position() == journal.size()) {
+    if (replay.entries() == journal.size()) {
       if (reading != readings.end()) return failure("a member was read beyond the journal's end");
       return replay.check_end();
     }
-    const Entry& entry = journal[replay.position()];
+    const Entry& entry = journal[replay.entries()];
     if (serial_of(entry) != 0 && !record.signed_serials.contains(serial_of(entry)))
-      return failure("entry {} is an order that no operator gave", replay.position());
+      return failure("entry {} is an order that no operator gave", replay.entries());
     KEELHOLD_TRY(replay.apply(encode_entry(entry)));
   }
 }

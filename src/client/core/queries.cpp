@@ -1,5 +1,6 @@
 #include "client/core/queries.hpp"
 
+#include "base/overloaded.hpp"
 #include "protocol/query_source.hpp"
 
 namespace keelhold {
@@ -45,7 +46,7 @@ u64 entries_in(const FromDoor& reply) {
 }
 
 Query::Question first_part(Query::Question question, u64 entries) {
-  const auto count = static_cast<u16>(std::min(entries, entries_in(question)));
+  const auto count = static_cast<u16>(entries);
   if (auto* walk = std::get_if<WalkAccount>(&question)) walk->count = count;
   if (auto* read = std::get_if<ReadPage>(&question)) read->page.count = count;
   return question;
@@ -53,7 +54,15 @@ Query::Question first_part(Query::Question question, u64 entries) {
 
 }  // namespace
 
+Query::Question Queries::signed_question(Query::Question question) const {
+  std::visit(Overloaded{[](Probe& /*anybody may ask*/) {},
+                        [this](auto& one) { one.signature = cluster_.sign(key_, query_digest(one)); }},
+             question);
+  return question;
+}
+
 u64 Queries::ask(Query query) {
+  query.question = signed_question(std::move(query.question));
   const u64 number = ++last_number_ + (query.is_urgent ? 0 : first_ordinary_number);
   std::visit([&](auto& question) { question.query = number; }, query.question);
   const bool is_long = entries_in(query.question) > 2 * PagePace::min_part;
@@ -65,7 +74,7 @@ void Queries::amend(u64 number, Query::Question question) {
   const auto found = asking_.find(number);
   if (found == asking_.end()) return;
   std::visit([&](auto& one) { one.query = number; }, question);
-  found->second.query.question = std::move(question);
+  found->second.query.question = signed_question(std::move(question));
 }
 
 void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
@@ -256,12 +265,13 @@ void Queries::send(const Asking& asking, DoorId door, std::optional<Seat> source
   // The answer to the last try may still be on its way, and a whole copy would only slow it down.
   const u64 part = asking.silences > 0 || asking.door != door || asking.source != source ? PagePace::min_part
                                                                                          : pace_.part();
+  const Query::Question& whole = asking.query.question;
   std::visit(
       [&](auto question) {
         question.query = with_source(question.query, source);
         pool_.send(door, question);
       },
-      asking.is_long ? first_part(asking.query.question, part) : asking.query.question);
+      asking.is_long && part < entries_in(whole) ? signed_question(first_part(whole, part)) : whole);
 }
 
 bool Queries::tend(Asking& asking) {

@@ -25,8 +25,8 @@ struct Query {
 // Puts each query to one door after another until one answers it well.
 class Queries {
  public:
-  Queries(const Cluster& cluster, Runtime& runtime, ConnectionPool& pool)
-      : cluster_(cluster), runtime_(runtime), pool_(pool) {}
+  Queries(const Cluster& cluster, Runtime& runtime, ConnectionPool& pool, const SigningKey& key)
+      : cluster_(cluster), runtime_(runtime), pool_(pool), key_(key) {}
 
   u64 ask(Query query);
   void amend(u64 number, Query::Question question);
@@ -65,6 +65,7 @@ class Queries {
     Time until;
   };
 
+  Query::Question signed_question(Query::Question question) const;
   // Sends it if it is due. False if nobody wants it any more.
   bool tend(Asking& asking);
   void overtake(u64 first_in_line, WakeTime& wake);
@@ -85,6 +86,7 @@ class Queries {
   const Cluster& cluster_;
   Runtime& runtime_;
   ConnectionPool& pool_;
+  const SigningKey& key_;
   u64 last_number_ = 0;
   std::map<u64, Asking> asking_;
   std::optional<DoorId> last_to_fail_;

@@ -30,7 +30,7 @@ Router::Router(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKe
       make_canary_(std::move(make_canary)),
       pool_(trust, runtime, links, own_key.public_key()),
       window_(runtime),
-      queries_(trust.cluster(), runtime, pool_),
+      queries_(trust.cluster(), runtime, pool_, own_key_),
       search_(runtime, pool_, own_key.public_key()),
       hedge_price_(answers_per_copy * std::max<u32>(trust.cluster().f(), 1)),
       free_hedges_(std::max<u32>(trust.cluster().f(), free_hedges_min)) {}
@@ -61,21 +61,12 @@ Router::Requests::iterator Router::enqueue(Request request, OnAnswer done) {
   return std::prev(waiting_.end());
 }
 
-void Router::sign(Query::Question& question) const {
-  std::visit(
-      Overloaded{[](Probe& /*anybody may ask*/) {},
-                 [this](auto& one) { one.signature = trust_.cluster().sign(own_key_, query_digest(one)); }},
-      question);
-}
-
 u64 Router::ask(Query query) {
   ++counts_.queries;
-  sign(query.question);
   return queries_.ask(std::move(query));
 }
 
 void Router::amend(u64 query, Query::Question question) {
-  sign(question);
   queries_.amend(query, std::move(question));
 }
 

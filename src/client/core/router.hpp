@@ -126,7 +126,6 @@ class Router final : public DoorLogic {
   bool can_send() const;
   bool has_queued(const PendingRequest& request) const;
   Requests::iterator enqueue(Request request, OnAnswer done);
-  void sign(Query::Question& question) const;
   void on_answer(DoorId door, Answer answer);
   void on_refusal(DoorId door, const Refusal& refusal);
   void on_told_wait(DoorId door, Duration wait);

@@ -9,6 +9,11 @@ class SlowLink : public OneGateway {
  protected:
   void route_through_the_link() {
     for (Seat seat = 0; seat < 4; ++seat) {
+      service.manners[seat].misread = [this](ToDoor& message) {
+        const auto* part = std::get_if<WalkAccount>(&message);
+        const PublicKey key = TestCluster::gateway_key(0).public_key();
+        EXPECT_TRUE(part == nullptr || is_signed_by(service.cluster(), key, *part));
+      };
       service.manners[seat].tamper = [this, seat](FromDoor& message) {
         if (is_delivering_) return true;
         const auto bytes = static_cast<Duration::rep>(encoded_size(message));

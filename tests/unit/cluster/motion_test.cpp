@@ -59,6 +59,7 @@ Genesis fullest_genesis() {
   constrained(genesis) = constrained(sound);
   // With nothing unproved and nothing invented, the fewest sentences are needed.
   genesis.descent->proved_size = genesis.descent->journal_size = 5;
+  genesis.descent->renumbering.positions.leaps = {{2, 1000}};
   genesis.invented->segments = 0;
   return genesis;
 }
