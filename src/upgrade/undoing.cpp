@@ -1,5 +1,6 @@
 #include "upgrade/undoing.hpp"
 
+#include "client/default_books.hpp"
 #include "upgrade/home_census.hpp"
 #include "upgrade/set_aside.hpp"
 
@@ -73,6 +74,7 @@ Expected<> undo_upgrade(const Cluster& cluster, const ClusterDirectory& director
     fs::remove(home.path / converted_files_name);
   }
   fs::remove(directory.applied_upgrade());
+  fs::remove(directory.root() / default_books_name);
   KEELHOLD_TRY(put_back(directory.root(), format, {directory.images().filename()}));
   return write_lines(UpgradeStage::old);
 }
