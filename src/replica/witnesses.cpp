@@ -331,8 +331,9 @@ std::vector<WitnessStatus> Witnesses::statuses() const {
 }
 
 bool Witnesses::lacks_copies() const {
-  return !has_read_ && !final_copy_ && is_stuck() &&
-         std::ranges::all_of(links_by_index_, &Link::has_answered);
+  const auto answered =
+      static_cast<std::size_t>(std::ranges::count(links_by_index_, true, &Link::has_answered));
+  return !has_read_ && !final_copy_ && is_stuck() && answered >= WitnessLimits::write_quorum;
 }
 
 }  // namespace keelhold

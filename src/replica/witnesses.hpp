@@ -62,7 +62,7 @@ class Witnesses {
   Duration last_save_time() const { return last_save_time_; }
   std::size_t count() const { return links_by_index_.size(); }
   std::vector<WitnessStatus> statuses() const;
-  // Every witness has answered, and a vote may be missing from all that they have shown.
+  // Enough witnesses have answered for it to vote, but a vote may be missing from all that they have shown.
   bool lacks_copies() const;
   bool is_disk_known_old() const { return !has_read_ && shown_height_ > logged_height_; }
   // Declared as the lease ends, if too few witnesses are up for the next process to find two copies.

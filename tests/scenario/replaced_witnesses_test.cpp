@@ -1,5 +1,6 @@
 // Witnesses' hosts die, are replaced, or are out of a replica's reach.
 
+#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -70,6 +71,21 @@ class WitnessHosts : public Scenario {
     order_blocks_through(report(1).executed + 1);
     pay();
     ASSERT_TRUE(stage().scheduler.run_until([&] { return member().is_answered(never); }, 2500ms));
+  }
+
+  // Seat 3 is dead. Of seat 0's three witnesses, one has never had a copy, and one does not come back.
+  void cut_the_power_after_a_rebuild_without_one_host() {
+    host(0, 2).keep_down(true);
+    rebuild(0);
+    ASSERT_TRUE(eventually([&] { return seated(0) > first_incarnation && machines(0).is_voting(); }));
+    machines(3).cut_power();
+    pay();
+    ASSERT_TRUE(is_answered_within(10s));
+    for (const Seat seat : {0, 1, 2}) machines(seat).cut_power();
+    host(0, 0).keep_down(true);
+    host(0, 2).keep_down(false);
+    for (const Seat seat : {0, 1, 2}) machines(seat).boot();
+    pay();
   }
 
   // These hosts of seat 1 reach everything but each other.
@@ -214,6 +230,21 @@ TEST_F(WitnessHosts, NoWordCountsForADiskThatTheLastWitnessShowsToBeOld) {
   }
   pay();
   EXPECT_FALSE(is_answered_within(30s));
+}
+
+TEST_F(WitnessHosts, OneThatIsDeadStopsNoSeatThoughAnotherNeverHadACopy) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
+  ASSERT_NO_FATAL_FAILURE(cut_the_power_after_a_rebuild_without_one_host());
+  const KnownBug known("G880");
+  EXPECT_TRUE(is_answered_within(20s));
+}
+
+TEST_F(WitnessHosts, TheNamedStepNeedsNoDeadHostToBeReplaced) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
+  ASSERT_NO_FATAL_FAILURE(cut_the_power_after_a_rebuild_without_one_host());
+  ASSERT_TRUE(eventually([&] { return says(0, "witness_down", "keelhold confirm-disks --seat 0"); }));
+  machines(0).warden()->confirm_disks();
+  EXPECT_TRUE(is_answered_within(20s));
 }
 
 TEST_F(WitnessHosts, AFinalCopyGivesAnOldDiskItsVotesBack) {

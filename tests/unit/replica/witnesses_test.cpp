@@ -235,9 +235,9 @@ TEST_F(ReplicasWitnesses, AnotherVotersFinalCopyOrJunkProvesNothing) {
   EXPECT_FALSE(has_written());
 }
 
-TEST_F(ReplicasWitnesses, TheOperatorsWordCountsOnlyOnceEveryWitnessHasAnswered) {
+TEST_F(ReplicasWitnesses, TheOperatorsWordCountsOnlyOnceTwoWitnessesHaveAnswered) {
   start(false, {{.executed = {5}}});
-  for (const std::size_t index : {1, 2, 3}) show(index, {});
+  show(1, {});
   settle(6s);
   witnesses.on_disks_are_true();
   witnesses.on_state({.executed = {6}}, 0);  // it follows the blocks meanwhile
