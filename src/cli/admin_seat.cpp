@@ -27,10 +27,18 @@ Expected<> replace_hosts(const Cluster& cluster, const SeatOptions& options,
   }
   const auto changes = take_on_new_hosts(cluster, options.seat, given, directory);
   KEELHOLD_TRY(changes);
+  bool has_founding_keys = false;
   for (const auto& [name, key, is_new] : *changes) {
-    output.json["hosts"].push_back({{"name", name}, {"key", to_hex(key)}, {"new", is_new}});
-    output.say("{:<16} {} {}", name, is_new ? "has the new key" : "keeps the key  ", to_hex(key));
+    const bool is_founding = std::ranges::count(cluster.genesis().seats[options.seat].agents, key) > 0;
+    has_founding_keys = has_founding_keys || is_founding;
+    output.json["hosts"].push_back(
+        {{"name", name}, {"key", to_hex(key)}, {"new", is_new}, {"founding", is_founding}});
+    const char* otherwise = is_founding ? "has its founding key" : "keeps the key";
+    output.say("{:<16} {:<20} {}", name, is_new ? "has the new key" : otherwise, to_hex(key));
   }
+  // A new warden's machine knows of no earlier change.
+  if (has_founding_keys && !options.keeps_warden)
+    output.say("If a host that has its founding key here was ever replaced, run this again and name it too.");
   return {};
 }
 

@@ -74,3 +74,9 @@ def test_on_one_machine_it_is_one_command(cluster, flags):
     cluster.prove_that_it_votes(2)
     load.finish()
     cluster.verify()
+
+
+@pytest.mark.soak
+def test_a_host_that_is_not_named_is_said_to_have_its_founding_key(cluster):
+    said = keelhold("admin", "replace-seat", "--dir", cluster.dir, "--seat", 2, "--propose", cluster.home / "motion").stdout
+    assert "keeps the key" not in said and "has its founding key" in said and "name it too" in said
