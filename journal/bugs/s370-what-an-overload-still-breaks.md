@@ -8,8 +8,8 @@ A wrong answer, a crash, an unanswered payment, too many sends or too low a rate
 
 `BusyMachines.NorDoLongWaitsThatAllSeatsShare` shows the change of leader every time, in the simulator: each replica in turn waits 90 ms for a processor. With waits of 5 ms the leader stays.
 
-**Cause.** Most suspicions were for a late proposal; why those were late was not traced. The statements are probably slow because their entries
-have left the replicas' memory by the time that they are asked for: vaults took two fifths of all CPU time.
+**Cause.** Most suspicions were for a late proposal; why those were late was not traced. The statements waited because [look-ups collapsed](s881-look-ups-collapse-after-an-overload.md), which is fixed.
+Only the changes of leader are open. The test above has not been run since, as it needs more than four cores.
 
 **What was tried.** [The retries no longer multiply the load](../overload.md#an-overload-that-sharing-cannot-absorb), and [lanes keep less in flight](../slow-disks.md#a-lanes-credit). Neither ended this.
 A leader may be late by 70 ms in all, and earns that back in 14 s. A grace that grows with a follower's own waits for a processor was not built: whoever can overload the followers would give a hostile leader that grace too.

@@ -134,6 +134,7 @@ void HistorySearches::cancel(Id id) {
   if (payer.waiting.erase({search->second.place, id}) == 0) {
     --payer.running;
     --running_;
+    window_.on_ended(runtime_.now() - search->second.started);
   }
   if (payer.waiting.empty() && payer.running == 0) payers_.erase(search->second.payer);
   searches_.erase(search);
@@ -148,7 +149,7 @@ void HistorySearches::finish(Id id, Found found) {
 HistorySearches::Payer* HistorySearches::next_payer() {
   Payer* next = nullptr;
   for (auto& [institution, payer] : payers_) {
-    if (payer.waiting.empty() || (running_ >= most_running && payer.running > 0)) continue;
+    if (payer.waiting.empty() || !window_.has_room(running_, payer.running == 0)) continue;
     if (next == nullptr ||
         std::pair(payer.running, *payer.waiting.begin()) < std::pair(next->running, *next->waiting.begin()))
       next = &payer;
@@ -165,6 +166,7 @@ Time HistorySearches::poll(std::size_t most_steps) {
       const Id id = payer->waiting.extract(payer->waiting.begin()).value().second;
       ++payer->running;
       ++running_;
+      searches_.at(id).started = now;
       wake_at(id, searches_.at(id), never);
       search_here(id, searches_.at(id));
     } else {

@@ -5,6 +5,7 @@
 #include "history/late_replies.hpp"
 #include "history/local_history.hpp"
 #include "history/neighbours.hpp"
+#include "history/search_window.hpp"
 
 namespace keelhold {
 
@@ -40,7 +41,6 @@ class HistorySearches {
   Time poll(std::size_t most_steps);
 
  private:
-  static constexpr std::size_t most_running = 128;  // but each payer may always run one
   static constexpr Duration longest_wait_to_start = 1s;
   static constexpr Duration untried_source = 5ms;
   static constexpr Duration next_source_after = 100ms;
@@ -63,6 +63,7 @@ class HistorySearches {
     std::set<Seat> seats_tried;
     bool last_wait = false;
     Time wake = never;
+    Time started;
   };
 
   struct Payer {
@@ -103,6 +104,7 @@ class HistorySearches {
   std::map<Id, Search> searches_;
   std::map<InstitutionId, Payer> payers_;
   std::size_t running_ = 0;
+  SearchWindow window_;
   std::set<std::pair<Time, Id>> wakes_;
 };
 
