@@ -1,5 +1,7 @@
 #include "warden/state_store.hpp"
 
+#include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/record.hpp"
@@ -61,21 +63,22 @@ bool StateStore::on_report(HostId host, const WardenRecord& record) {
   witness.record = record;
   witness.record->contents = {};
   witness.wardens = verifier_.learn(record.wardens) ? record.wardens.list : WardenList{};
-  if (supersedes(record)) {
-    latest_generation_ = std::max(latest_generation_, record.generation);
-    if (was_witnessed_) {
-      // What it has gathered in memory since then was for the state that it had.
-      obstacle_ = Error{
-          fmt::format("host {} has a later state than this warden's: start it again to catch up", host)};
-    } else if (!is_writing_ && sha256({record.contents}) == record.state) {
-      return adopt(record);
-    } else if (runtime_.now() >= witness.next_ask) {
+  const bool has_contents = !is_writing_ && sha256({record.contents}) == record.state;
+  if (has_contents && supersedes(record) && is_from_lost_line(record)) witness.lost_state = record.state;
+  if (is_passed_over(witness)) {
+    witness.later_generation = 0;
+    lost_generation_ = std::max(lost_generation_, record.generation);
+  } else if (supersedes(record)) {
+    witness.later_generation = std::max(witness.later_generation, record.generation);
+    if (has_contents && !was_witnessed_) return adopt(record);
+    if (was_witnessed_) give_way_to(host, has_contents ? &record : nullptr);
+    if (runtime_.now() >= witness.next_ask) {
       witness.next_ask = runtime_.now() + resend_interval;
       links_.send_to_agent(host, AskState{});
     }
   }
   // The very next state may never have been saved. One beyond that shows that it was.
-  const bool is_old = state_.generation == 0 || latest_generation_ > state_.generation + 1;
+  const bool is_old = state_.generation == 0 || latest_generation() > state_.generation + 1;
   if (is_witnessed_ || is_writing_ || adopted_ || is_old || obstacle_) return false;
   if (!has_majority([this](const Witness& one) { return holds_record(one); })) return false;
   is_witnessed_ = was_witnessed_ = true;
@@ -99,6 +102,37 @@ bool StateStore::supersedes(const WardenRecord& record) const {
   if (record.generation != state_.generation) return record.generation > state_.generation && is_own(record);
   return !is_writing_ && !adopted_ && record.state != record_.state && is_held_by_most(record) &&
          is_own(record);
+}
+
+// The warden and most of its hosts were restored from snapshots, and this host was not. Along one line of
+// states that time never falls.
+bool StateStore::is_from_lost_line(const WardenRecord& record) const {
+  const auto other = decode<WardenState>(record.contents);
+  return other && other->latest_lease_start < state_.latest_lease_start;
+}
+
+// Taking a lost line's state would forget every replica that has been made since the restore.
+bool StateStore::is_passed_over(const Witness& witness) const {
+  const auto is_lost = [](const Witness& one) { return one.record && one.record->state == one.lost_state; };
+  return is_lost(witness) && is_own(*witness.record) && has_majority(std::not_fn(is_lost));
+}
+
+u64 StateStore::latest_generation() const {
+  return std::ranges::max_element(witnesses_, {}, &Witness::later_generation)->later_generation;
+}
+
+// What this run has gathered in memory was for the state that it had, so it ends. It leaves the later state on
+// the disk if it can, since that agent may be the last to answer the next run too.
+void StateStore::give_way_to(HostId host, const WardenRecord* record) {
+  Witness& witness = witnesses_[host];
+  if (runtime_.now() > witness.next_ask + alarm_delay) witness.first_asked = runtime_.now();
+  if (obstacle_ || (record == nullptr && runtime_.now() < witness.first_asked + alarm_delay)) return;
+  obstacle_ =
+      Error{fmt::format("host {} has a later state than this warden's: start it again to catch up", host)};
+  if (record == nullptr) return;
+  const auto later = decode_stored<WardenState>("it", record->contents);
+  if (!later || !check_belongs(*later, settings_)) return;
+  if (const Expected<> saved = save_state(*later, files_); !saved) obstacle_ = saved.error();
 }
 
 bool StateStore::is_held_by_most(const WardenRecord& record) const {
@@ -173,7 +207,7 @@ void StateStore::poll() {
 
 void StateStore::write() {
   has_written_ = true;
-  ++state_.generation;
+  state_.generation = std::max(state_.generation + 1, lost_generation_);
   state_.configured = known_hosts(settings_);
   put_on_disk(state_);
 }
@@ -227,7 +261,7 @@ void StateStore::add_alarms(std::vector<Alarm>& alarms) const {
              in_seconds(runtime_.now() - write_began_))});
   }
   if (is_witnessed_ || is_writing_ || runtime_.now() < written_at_ + alarm_delay) return;
-  if (state_.generation == 0 || latest_generation_ > state_.generation) {
+  if (state_.generation == 0 || latest_generation() > state_.generation) {
     return alarms.push_back(
         {"state_unwitnessed",
          misfit_ ? misfit_->message

@@ -25,6 +25,7 @@ bool is_majority(const WardenSettings& settings, std::size_t hosts_when_written,
 //
 // A warden whose state is old or lost takes a later one from an agent, as if it had found that on its disk.
 // So that too is not saved until a majority holds it, and which agent's it takes matters only to progress.
+// The exception is a state from before a restore of the seat, once the warden has granted a lease since.
 //
 // A state that does not change is saved again every few seconds. Agents record nothing more from a warden
 // once its successor has called, so this is how a warden shows that it has not been replaced.
@@ -64,7 +65,10 @@ class StateStore {
     WardenList wardens;                  // that record's, if the operators signed it
     u64 sent_generation = 0;
     Time sent;
+    Time first_asked;
     Time next_ask;
+    u64 later_generation = 0;          // the latest that it has shown beyond this warden's
+    std::optional<Digest> lost_state;  // see is_from_lost_line()
   };
 
   void write();
@@ -72,6 +76,10 @@ class StateStore {
   void on_written(const WardenState& state);
   bool is_own(const WardenRecord& record) const;
   bool supersedes(const WardenRecord& record) const;
+  bool is_from_lost_line(const WardenRecord& record) const;
+  bool is_passed_over(const Witness& witness) const;
+  u64 latest_generation() const;
+  void give_way_to(HostId host, const WardenRecord* record);
   bool adopt(const WardenRecord& record);
   bool knows_more(const Witness& witness) const;
   bool is_held_by_most(const WardenRecord& record) const;
@@ -102,7 +110,7 @@ class StateStore {
   bool is_witnessed_ = false;   // never while it is writing
   std::optional<WardenState> saved_;
   std::optional<WardenState> adopted_;  // until it is written
-  u64 latest_generation_ = 0;           // that any agent has shown
+  u64 lost_generation_ = 0;  // the next state skips to it, so that such an agent takes the one after
   std::optional<Error> misfit_;         // why the last state that an agent gave was not taken
   std::optional<Error> obstacle_;
 };

@@ -27,6 +27,7 @@ class StateStores : public testing::Test, WardenLinks {
     for (int step = 0; step < 100; ++step) {
       for (const HostId host : reporting) {
         if (step > 0 && reports_once.contains(host)) continue;
+        if (step < 10 && report_late.contains(host)) continue;
         WardenRecord record = records_[host];
         if (asked_.erase(host) == 0 || !gives_state) record.contents.clear();
         store.on_report(host, record);
@@ -52,6 +53,7 @@ class StateStores : public testing::Test, WardenLinks {
   u64 step_size = 1;  // of each change
   std::set<HostId> records_once;
   std::set<HostId> reports_once;
+  std::set<HostId> report_late;
   std::vector<Disk> strays;  // after a change
   bool gives_state = true;
   bool is_stopped = false;
@@ -233,6 +235,40 @@ TEST(WardenKeys, NoneIsNamedTwice) {
   EXPECT_TRUE(is_taken_beside(fakes::TestCluster::later_warden_key(1, 1).public_key()));
   EXPECT_FALSE(is_taken_beside(fakes::TestCluster::later_warden_key(2, 1).public_key()));
   EXPECT_FALSE(is_taken_beside(fakes::TestCluster::warden_key(0).public_key()));
+}
+
+// R802. The warden and most of its hosts are restored from snapshots.
+TEST_F(StateStores, ALaterStateAtTheSlowestAgentEndsOnlyOneRun) {
+  ASSERT_TRUE(save_state({.hosts = 3}, disk));
+  const std::set<HostId> all{0, 1, 2};
+  fakes::MemoryFiles old;
+  old.copy_from(disk);
+  ASSERT_TRUE(run(3, 5, all, all));
+  disk.copy_from(old);
+  record_at(0) = record_at(1) = {};
+  report_late = {2};
+  run(3, 0, all, all);
+  ASSERT_TRUE(is_stopped);
+  EXPECT_TRUE(run(3, 0, all, all));
+  EXPECT_FALSE(is_stopped);
+}
+
+TEST_F(StateStores, ARestoredWardenThatHasGrantedALeaseOvertakesTheLostState) {
+  const std::set<HostId> all{0, 1, 2};
+  for (const std::set<HostId>& late : {std::set<HostId>{2}, {0, 1}}) {
+    record_at(0) = record_at(1) = record_at(2) = {};
+    report_late = late;
+    ASSERT_TRUE(save_state({.hosts = 3}, disk));
+    ASSERT_TRUE(run(3, 9, all, all));
+    ASSERT_TRUE(save_state({.hosts = 3, .latest_lease_start = Time(1s)}, disk));
+    record_at(0) = record_at(1) = {};
+    for (int runs = 0; runs < 2; ++runs) {
+      EXPECT_TRUE(run(3, 3 * runs, all, all));
+      EXPECT_FALSE(is_stopped);
+      report_late.clear();
+    }
+    EXPECT_EQ(decode<WardenState>(record_at(2).contents).value().last_serial, 3U);
+  }
 }
 
 }  // namespace
