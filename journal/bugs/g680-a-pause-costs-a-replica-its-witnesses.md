@@ -17,3 +17,4 @@ A connection that the *witness* has closed therefore still waits for the agent. 
 
 **Tests.** The test above, unchanged. `ReplicasWitnesses.ItsOwnPauseCountsAgainstNoWitness` and `ACopyThatIsShownAfterANewerDialHasFailedCounts`.
 `test_a_replica_that_was_paused_with_writes_under_way_needs_no_agent` forces the first state. Mutants `witness-blamed-for-own-pause` and `witness-late-showing-ignored`.
+`test_a_replica_needs_no_agent_to_dial_witnesses_that_have_restarted` shows what is left, and is expected to fail. It also checks that the stall ends with the pause.

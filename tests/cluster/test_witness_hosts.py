@@ -4,7 +4,10 @@ import os
 import shutil
 import subprocess
 
-from harness import KEELHOLD, PATIENCE_S, paused, wait_until
+import pytest
+
+from harness import KEELHOLD, PATIENCE_S, Process, paused, wait_until
+from harness.known_bug import expect, known_bug
 from harness.machines import admin
 from harness.processes import families
 from harness.programs import BUILD
@@ -28,6 +31,23 @@ def test_a_replica_that_was_paused_with_writes_under_way_needs_no_agent(cluster)
             cluster.wait_for_progress()
     load.finish()
     cluster.verify()
+
+
+@pytest.mark.soak
+@known_bug("G680")
+def test_a_replica_needs_no_agent_to_dial_witnesses_that_have_restarted(cluster):
+    cluster.wait_until_whole()
+    seat, other, _ = cluster.followers()
+    agent, others = Process.of(cluster.seat(seat)["agent_pid"]), cluster.seat_processes(other)
+    witnesses = witnesses_among(cluster.seat_processes(seat))
+    with paused({agent, *others}):
+        for witness in witnesses:
+            witness.kill()
+        wait_until("they are gone", lambda: not any(witness.alive() for witness in witnesses))
+        read = cluster.run("balance", 0, "--gateway", cluster.shape.spare_gateway(0), "--timeout", 8, check=False)
+    assert cluster.transfer(0, 1, 5)["outcome"] == "ok"
+    cluster.verify()
+    expect(read.returncode == 0, "the cluster answers while the agent is paused")
 
 
 def test_replacing_dead_witnesses_hosts_in_two_seats_ends_the_stall(cluster):
