@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "disaster/stored_state.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -57,7 +59,7 @@ ChosenDisks::ChosenDisks(const Cluster& cluster, const Remains& remains, std::op
       history_(cluster, remains, trail_) {}
 
 bool ChosenDisks::lack_part_of(Seat seat, const Remains& other) {
-  if (lack_votes_of(seat, other) || contradict(other)) return true;
+  if (lack_votes_of(seat, other) || contradict(other) || lack_checkpoint_of(other)) return true;
   const SegmentNumber founded = cluster_.first_entries() / cluster_.segment_entries();
   for (const auto& [range, disk] : other.segments) {
     for (SegmentNumber number = std::max(range.first, founded); number < range.end; ++number) {
@@ -92,6 +94,18 @@ bool ChosenDisks::contradict(const Remains& other) const {
   };
   return std::ranges::any_of(other.executed, is_rival_block) ||
          std::ranges::any_of(std::views::keys(other.checkpoints), is_rival_checkpoint);
+}
+
+// A stored checkpoint has the entries that are in no segment yet. A store that cannot be read may have one.
+bool ChosenDisks::lack_checkpoint_of(const Remains& other) const {
+  const auto theirs = stored_sizes(cluster_, other, trail_);
+  if (!theirs || theirs->empty()) return !theirs;
+  u64 reached = trail_.state ? trail_.state->ledger().journal().size() : cluster_.first_entries();
+  for (const auto& [range, disk] : remains_.segments)
+    reached = std::max(reached, range.end * cluster_.segment_entries());
+  const auto chosen = stored_sizes(cluster_, remains_, trail_).value_or(std::map<Seat, u64>());
+  for (const u64 size : std::views::values(chosen)) reached = std::max(reached, size);
+  return std::ranges::max(std::views::values(*theirs)) > reached;
 }
 
 bool ChosenDisks::lack_segment(Seat seat, SegmentNumber number, const SurvivingDisk& other) {

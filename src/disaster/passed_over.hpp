@@ -20,6 +20,7 @@ class ChosenDisks {
  private:
   bool lack_votes_of(Seat seat, const Remains& other) const;
   bool contradict(const Remains& other) const;
+  bool lack_checkpoint_of(const Remains& other) const;
   bool lack_segment(Seat seat, SegmentNumber number, const SurvivingDisk& other);
 
   const Cluster& cluster_;

@@ -141,7 +141,7 @@ class Salvager {
       if (!*taken) break;
     }
     if (journal().size() < proved_.size) return contradiction("it ends too soon");
-    return {};
+    return check_stored_checkpoints();
   }
 
   Expected<Salvaged> finish(bool was_disputed) {
@@ -279,6 +279,19 @@ class Salvager {
     return take_segment(versions.begin()->second).map([] { return true; });
   }
 
+  // As with later segments, what f + 1 stores have is not given up unasked.
+  Expected<> check_stored_checkpoints() const {
+    auto ahead = stored_sizes(cluster_, remains_, trail_);
+    KEELHOLD_TRY(ahead);
+    std::erase_if(*ahead, [&](const auto& one) { return one.second <= reenactment_.size(); });
+    if (ahead->size() < cluster_.weak_quorum()) return {};
+    const auto [seat, size] = *std::ranges::max_element(*ahead, {}, [](const auto& one) { return one.second; });
+    return failure(
+        "this would recover {} entries, and the stores of seats {{{}}} have later checkpoints, seat {} with {}: name "
+        "no replica's disk and trust one of those seats, or leave them out with --ignore-seat",
+        reenactment_.size(), fmt::join(std::views::keys(*ahead), ", "), seat, size);
+  }
+
   // The logs may have led into it.
   Expected<> take_segment(ByteView entries) {
     const auto rest = reenactment_.rest_of(entries);
@@ -318,7 +331,8 @@ Expected<Salvaged> salvage_stores(const Cluster& cluster, const SalvageOrders& o
                                   JournalPrefix proved) {
   auto stored = newest_stored_state(cluster, remains, *orders.trusted);
   if (!stored) return in_context(fmt::format("the store of seat {}", *orders.trusted), stored.error());
-  if (!stored->state && remains.segments.empty())
+  const auto is_trusted = [&](const Remains::HeldSegments& held) { return held.disk.seat == orders.trusted; };
+  if (!stored->state && std::ranges::none_of(remains.segments, is_trusted))
     return failure("the store of seat {} has no intact checkpoint or segment of this cluster",
                    *orders.trusted);
   if (orders.keep_stores && !stored->has_its_pages) {

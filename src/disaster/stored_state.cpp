@@ -27,7 +27,8 @@ bool has_pages(const OpenPages& pages, StoreReader& store) {
 
 }  // namespace
 
-Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat) {
+Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat,
+                                          Height min_height) {
   std::multimap<u64, StoreReader*, std::greater<>> slots;
   for (const SurvivingDisk& disk : remains.object_holders) {
     if (disk.seat != seat || disk.store == nullptr) continue;
@@ -41,6 +42,7 @@ Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains&
     const auto checkpoints = checkpoints_of_slot(cluster, slot, *store);
     KEELHOLD_TRY(checkpoints);
     for (const StoredCheckpoint& checkpoint : *checkpoints) {
+      if (checkpoint.manifest.height < min_height) continue;
       auto state = read_checkpoint(checkpoint, *store).and_then([&](const Snapshot& pages) {
         return StateMachine::restore(cluster, pages);
       });
@@ -53,6 +55,18 @@ Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains&
     }
   }
   return StoredState{{}, passed_over};
+}
+
+Expected<std::map<Seat, u64>> stored_sizes(const Cluster& cluster, const Remains& remains,
+                                           const Trail& trail) {
+  std::map<Seat, u64> sizes;
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    const auto stored =
+        newest_stored_state(cluster, remains, seat, trail.state ? trail.state->height() + 1 : Height{});
+    if (!stored) return in_context(fmt::format("the store of seat {}", seat), stored.error());
+    if (stored->state) sizes[seat] = stored->state->ledger().journal().size();
+  }
+  return sizes;
 }
 
 bool has_stored_checkpoint(const Remains& remains) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disaster/remains.hpp"
+#include "disaster/trail.hpp"
 #include "execution/state_machine.hpp"
 
 namespace keelhold {
@@ -15,7 +15,11 @@ struct StoredState {
 // From the newest checkpoint in that seat's stores that is intact, and all of whose segments have survived.
 // It is only that seat's word. A failed read is a failure, so that the same stores always give the same
 // state.
-Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat);
+Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat,
+                                          Height min_height = {});
+// How many entries that state has, for each seat whose stores have one from after the trail's.
+Expected<std::map<Seat, u64>> stored_sizes(const Cluster& cluster, const Remains& remains,
+                                           const Trail& trail);
 
 bool has_stored_checkpoint(const Remains& remains);
 
