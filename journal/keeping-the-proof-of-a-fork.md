@@ -18,7 +18,7 @@ So the claim must be believed, and must be worth nothing to a liar. It may not k
 
 The agent starts nothing on a disk with a notice. When the warden orders that disk wiped, the agent renames it to `disks/set-aside`, which frees the bay and needs no room. A bay that is a mount point is copied.
 
-**Bounds.** A host keeps one such disk. The first stays: if the latest did, an intruder could destroy a true proof at will. Only a replica's own kinds of files are kept, at most 4,096, in at most a quarter of the room
+**Bounds.** A host at first kept one such disk, and now keeps [later ones in less room](bugs/w820-a-second-proof-is-wiped.md). The first stays: if the latest did, an intruder could destroy a true proof at will. Only a replica's own kinds of files are kept, at most 4,096, in at most a quarter of the room
 that the host would have without them: logs first, then checkpoints, then segments, each newest first. No program of the cluster reads them again.
 
 **A wrong guess.** We expected the warden to need a rule for abandoned successors that fill the pool with notices, since it restarts the newest in order to seat it. It does not: the handover is submitted with the order to start,
@@ -46,7 +46,6 @@ or the next start, and `recover`, would take the other side's state for the disk
 
 ## What is left
 - A false notice pages. That is right, since only a break-in or a fault in execution leaves one.
-- A true proof is wiped if its host still keeps an earlier disk. That alarm has been paging since then.
-- A warden that sees the surviving side only once it is the longer learns nothing, and neither does a replica whose open segment the others have sealed ([W460](bugs/w460-a-fork-can-go-unseen.md)).
+- A warden that sees the surviving side only once it is the longer learns nothing, and neither does a replica whose open segment the others have sealed. [A mark on the disk](bugs/w460-a-fork-can-go-unseen.md) has since closed both gaps.
 
-**Checks.** `spec/forks.pml` (115 states, and seven broken rules that each fail), `ForkNotices.*`, `RolledBackLedger.*`, `FetchedJournal.*`, `SetAside.*`, and `test_a_fork_keeps_its_proof.py`. In the simulator every host checks the rules, and the moving attacker leaves notices.
+**Checks.** `spec/forks.pml`, `ForkNotices.*`, `RolledBackLedger.*`, `FetchedJournal.*`, `SetAside.*`, and `test_a_fork_keeps_its_proof.py`. In the simulator every host checks the rules, and the moving attacker leaves notices.

@@ -17,4 +17,4 @@ Those three have no tests, and nobody has attacked any of these last changes.
 
 **Tests.** `ForgottenSuccessor.*` and `OldWardens.OneThatHasNoStateYetBlamesNoReplica`. Mutants `stateless-warden-blames-a-replica`, `forgotten-disk-never-seated`, `forgotten-disk-not-recalled`, `forgotten-incumbent-raises-nothing`, `incarnation-made-again` and `first-start-again-after-votes`.
 
-**Cost.** None in ordinary use. If the state and most agents' records are old, and that state has already given the bay to a disk, the warden can still wipe what it does not know to have been seated there. That seat has then lost its votes.
+**Cost.** None in ordinary use. If the state and most agents' records are old, and that state has already given the bay to a disk, the warden could still wipe what it did not know to have been seated there, until [W821](w821-an-old-state-takes-a-seated-disk-for-an-earlier-one.md).

@@ -53,8 +53,8 @@ void QueryProxy::on_message(CallerId caller, const ToDoor& message) {
 // leaves a door that lies. So the door never picks another seat itself, or that seat could empty it.
 void QueryProxy::on_query(CallerId caller, const HistoryQuery& query) {
   const auto gateway = gateway_of(query);
-  const bool may_ask =
-      gateway ? clients_.institution_of(caller, *gateway).has_value() : clients_.is_operator(caller);
+  const bool may_ask = gateway ? clients_.institution_of(caller, *gateway).has_value()
+                               : clients_.is_operator(caller) || clients_.seat_of_warden(caller);
   Clients::Client& known = clients_.at(caller);
   if (may_ask && gateway) known.gateway = gateway;
   const u64 number = std::visit([](const auto& kind) { return kind.query; }, query);

@@ -250,6 +250,7 @@ void Agent::carry_out(Bay bay, BayState& state) {
   if (wanted != nullptr && !machine_.prepare(bay, *wanted)) return;
   const BayOrder order = *std::exchange(state.pending, std::nullopt);
   state.trouble.clear();
+  state.unproven.reset();
   news_ = true;
   if (const Expected<> looked = look_for_fork(bay); !looked && !std::holds_alternative<Kill>(order.action)) {
     state.trouble = looked.error().message;
@@ -277,21 +278,22 @@ void Agent::carry_out(Bay bay, BayState& state) {
       state.empty = true;
       return;
     }
-    if (wipe->is_disputed && !machine_.is_empty(bay)) state.forked = true;
-    wipe_or_set_aside(bay, state);
+    if (wipe->journal == DiskJournal::disputed && !machine_.is_empty(bay)) state.forked = true;
+    wipe_or_set_aside(bay, state, wipe->journal);
   } else if (order.serial == 0) {
     look_into(bay);
   }
 }
 
-// An intruder can leave a notice on every disk. So a host keeps one, and no later disk displaces it.
-void Agent::wipe_or_set_aside(Bay bay, BayState& state) {
+void Agent::wipe_or_set_aside(Bay bay, BayState& state, DiskJournal journal) {
+  if (!state.forked && journal == DiskJournal::unchecked) {
+    const auto mark = machine_.journal_mark(bay);
+    if (!mark) return on_wiped(bay, tl::unexpected(mark.error()));
+    state.unproven = *mark;
+    if (state.unproven) return;
+  }
   state.wiping = true;
   if (!state.forked) return machine_.wipe(bay);
-  if (machine_.has_set_aside()) {
-    runtime_.warn("bay {} may prove a fork, and is wiped, since this host keeps another such disk", bay);
-    return machine_.wipe(bay);
-  }
   runtime_.warn("bay {} may prove a fork, so its disk is set aside", bay);
   machine_.set_aside(bay);
 }
@@ -309,6 +311,8 @@ AgentReport Agent::report(Time now) {
     BayReport& entry = report.bays.emplace_back(
         BayReport{bay, state.serial, state.pending || state.wiping, state.empty, {}, state.trouble});
     entry.forked = state.forked;
+    entry.busy = entry.busy || state.unproven;
+    if (!state.pending) entry.unproven = state.unproven;
     entry.crashed = state.serial != 0 && state.crashed_serial == state.serial;
     if (state.process && state.process->serial == state.serial) {
       entry.process = state.process->report;

@@ -32,6 +32,8 @@ class Machine {
 
   // Whether a replica has left a fork notice on the disk. See storage/fork_notice.hpp.
   virtual Expected<bool> has_fork_notice(Bay bay) = 0;
+  // Nothing runs in the bay. Only a replica's disk has one.
+  virtual Expected<std::optional<DiskMark>> journal_mark(Bay /*bay*/) { return std::nullopt; }
   // As wipe(), but the disk's files are kept outside the bays, in a bounded share of the host's room.
   virtual void set_aside(Bay bay) = 0;
   virtual bool has_set_aside() = 0;
@@ -98,6 +100,7 @@ class Agent {
     bool wiping = false;
     bool empty = true;
     bool forked = false;
+    std::optional<DiskMark> unproven;
     std::string trouble;
     u64 crashed_serial = 0;
     // Of the last process that had a lease here. It is kept only in memory, where it cannot come back old.
@@ -112,7 +115,7 @@ class Agent {
   void kill(Bay bay, BayState& state, std::string_view why);
   void carry_out(Bay bay, BayState& state);
   Expected<> look_for_fork(Bay bay);
-  void wipe_or_set_aside(Bay bay, BayState& state);
+  void wipe_or_set_aside(Bay bay, BayState& state, DiskJournal journal);
   AgentReport report(Time now);
 
   Bay bay_count_;

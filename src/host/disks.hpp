@@ -4,6 +4,7 @@
 
 #include "os/descriptor.hpp"
 #include "protocol/agent_messages.hpp"
+#include "protocol/disk_mark.hpp"
 
 namespace keelhold {
 
@@ -23,15 +24,15 @@ class HostDisks {
   Expected<> wipe(Bay bay) const;
 
   Expected<bool> has_fork_notice(Bay bay) const;
-  // Moves the disk to `disks/set-aside`, and leaves the bay empty. It keeps only a replica's own kinds of
-  // files, in at most a quarter of the room that the host would have without them. Returns how many it
-  // dropped.
+  // Nothing may run in the bay.
+  Expected<std::optional<DiskMark>> journal_mark(Bay bay) const;
+  // Moves the disk to `disks/set-aside`, or `set-aside-2` and so on, and leaves the bay empty. It keeps only
+  // a replica's own kinds of files. All kept disks share half of the room that the host would have without
+  // them, and each gets half of what the others have left of that. Returns how many files it dropped.
   Expected<std::size_t> set_aside(Bay bay) const;
   bool has_set_aside() const;
 
  private:
-  std::filesystem::path aside_path() const { return home_ / "disks" / "set-aside"; }
-
   std::filesystem::path home_;
 };
 

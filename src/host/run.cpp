@@ -256,6 +256,10 @@ class Host final : public Machine {
     return config_.role == Role::replica ? disks_.has_fork_notice(bay) : false;
   }
 
+  Expected<std::optional<DiskMark>> journal_mark(Bay bay) override {
+    return config_.role == Role::replica ? disks_.journal_mark(bay) : std::nullopt;
+  }
+
   void set_aside(Bay bay) override {
     loop_.run(
         Queue::bulk_write, [this, bay] { return disks_.set_aside(bay); },

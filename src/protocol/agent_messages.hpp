@@ -4,6 +4,7 @@
 // Every order may be repeated, and every report says all there is to say, so neither side replays anything.
 
 #include "protocol/control_messages.hpp"
+#include "protocol/disk_mark.hpp"
 
 namespace keelhold {
 
@@ -27,10 +28,19 @@ struct Start {
 
 struct Kill {};
 
+// What a warden knows of the journal on a disk.
+enum class DiskJournal : u8 {
+  unchecked,  // if the disk has a DiskMark, the agent reports it, and waits for another order
+  disputed,   // the disk is set aside, as if it had a fork notice
+  continued,  // by the attested journal
+};
+constexpr DiskJournal highest(DiskJournal /*journal*/) {
+  return DiskJournal::continued;
+}
+
 // Kills what runs in the bay, then empties the disk.
 struct Wipe {
-  // The warden has seen the ledger fork, so the disk is set aside as if it had a fork notice.
-  bool is_disputed = false;
+  DiskJournal journal = DiskJournal::unchecked;
 };
 
 // An agent ignores an order unless `serial` is above that of the last that it took for the bay.
@@ -122,6 +132,7 @@ struct BayReport {
   std::string trouble;   // why the last process ended, or the last order failed
   bool crashed = false;  // the process that this order started has ended early, and the agent did not kill it
   bool forked = false;   // the disk has a fork notice, so nothing is started on it
+  std::optional<DiskMark> unproven;  // a wipe waits for the warden to check this
 };
 
 enum class StoreContents : u8 {

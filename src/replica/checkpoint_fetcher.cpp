@@ -17,7 +17,10 @@ void CheckpointFetcher::on_manifest(const Manifest& manifest) {
 }
 
 void CheckpointFetcher::on_piece(PeerId from, const Piece& piece) {
-  if (is_fetching()) transfer_->on_piece(from, piece);
+  if (!is_fetching()) return;
+  const u32 before = pieces_fetched();
+  transfer_->on_piece(from, piece);
+  if (pieces_fetched() > before && !is_retrying_) worked_at_ = process_.now();
 }
 
 Time CheckpointFetcher::poll(std::optional<Height> executed, bool needs_state, const Executor* state) {
@@ -66,15 +69,17 @@ void CheckpointFetcher::install(const Executor* state) {
 
 // The newest that is ahead of the state. If that has proved to have no intact copy, the next older, in turn.
 void CheckpointFetcher::choose_checkpoint(std::optional<Height> executed) {
-  std::vector<CheckpointName> names =
-      peers_.checkpoints(process_.verifier, process_.now(), checkpoints_.names());
+  std::vector<CheckpointName> known = checkpoints_.names();
+  if (once_held_ != CheckpointName{}) known.push_back(once_held_);
+  std::vector<CheckpointName> names = peers_.checkpoints(process_.verifier, process_.now(), known);
   if (executed) std::erase_if(names, [&](const CheckpointName& name) { return name.height <= *executed; });
   if (names.empty()) {
     if (executed) transfer_.reset();
     return;
   }
   std::size_t choice = 0;
-  if (transfer_ && transfer_->looks_hopeless()) {
+  is_retrying_ = transfer_ && transfer_->looks_hopeless();
+  if (is_retrying_) {
     const auto tried = std::ranges::find(names, transfer_->target());
     if (tried != names.end()) choice = static_cast<std::size_t>(tried - names.begin() + 1) % names.size();
   }

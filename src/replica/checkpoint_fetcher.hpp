@@ -23,6 +23,11 @@ class CheckpointFetcher {
   void on_manifest(const Manifest& manifest);
   void on_piece(PeerId from, const Piece& piece);
 
+  // This replica once held it, so one seat's copy is enough.
+  void vouch_for(const CheckpointName& name) { once_held_ = name; }
+
+  // When a piece last came, or was being written.
+  Time worked_at() const { return (writing_ && !is_retrying_) || installing_ ? process_.now() : worked_at_; }
   // From choosing a checkpoint until it is installed or given up.
   bool is_busy() const { return transfer_.has_value(); }
   u32 pieces_fetched() const { return transfer_ ? transfer_->pieces_fetched() : 0; }
@@ -49,6 +54,9 @@ class CheckpointFetcher {
   const ReplicaPeers& peers_;
   Checkpoints& checkpoints_;
   OnInstalled on_installed_;
+  CheckpointName once_held_;
+  Time worked_at_;
+  bool is_retrying_ = false;  // it takes damaged checkpoints in turn, which is no progress
   std::optional<StateTransfer> transfer_;
   bool reading_own_pieces_ = false;
   std::optional<PartialFile> partial_;

@@ -151,14 +151,21 @@ void CommitPipeline::follow_own_lane(Epoch epoch, const Tips& tips) {
   ingress_.follow(state_->chain().header);
 }
 
+bool CommitPipeline::is_held_up() const {
+  return (state_ && state_->has_started()) || log_.is_congested() || checkpoints_.is_congested();
+}
+
 bool CommitPipeline::start_next_block() {
   const Block* decided = catch_up_.decided(state_->height() + 1);
   if (decided != nullptr && peers_.executed() > decided->height + attests_within_blocks) {
     state_->execute_ahead([this](Height height) { return catch_up_.decided(height); },
                           [this](const Tip& tip) { return find_batch(tip); });
   }
-  if (decided == nullptr || state_->has_started() || log_.is_congested() || checkpoints_.is_congested())
+  if (is_held_up()) {
+    worked_at_ = process_.now();
     return false;
+  }
+  if (decided == nullptr) return false;
   KEELHOLD_ASSERT(decided->height == state_->height() + 1);
   auto batches = gather(*decided);
   if (!batches) return false;
@@ -187,6 +194,10 @@ std::optional<std::vector<SharedBatch>> CommitPipeline::gather(const Block& bloc
     return batches;
   }
 
+  if (const std::pair reached(block.height, held.size()); reached > gathered_) {
+    gathered_ = reached;
+    worked_at_ = process_.now();
+  }
   catch_up_.on_batches_missing(std::move(held),
                                epochs_.is_voting() && epochs_.current().views().leader() == process_.seat());
   if (peers_.executed() > block.height + attests_within_blocks) return std::nullopt;

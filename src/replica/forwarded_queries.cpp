@@ -9,6 +9,8 @@ namespace {
 constexpr u64 caller_bits = 40;
 constexpr u64 caller_mask = (u64{1} << caller_bits) - 1;
 constexpr InstitutionId operators = ~InstitutionId{0};
+// Between those lie the other seats' doors.
+constexpr InstitutionId first_warden = operators - 1 - limits::seats;
 
 // The quota is a second for each second: 10,000 small queries, or 400 MB of replies.
 constexpr std::size_t microseconds_per_query = 100;
@@ -68,7 +70,14 @@ bool is_about_own(const HistoryQuery& query, MemberId member, const Ledger& ledg
 // Nothing unless the key that is said to ask may ask this.
 std::optional<InstitutionId> ForwardedQueries::institution_of(const Item& item, const Executor& state) const {
   const auto gateway = gateway_of(item.query);
-  if (!gateway) return is_operator(cluster_, item.asker) ? std::optional(operators) : std::nullopt;
+  if (!gateway && is_operator(cluster_, item.asker)) return operators;
+  if (!gateway) {
+    // A warden needs one entry's path before each wipe.
+    for (Seat seat = 0; seat < cluster_.seats() && std::get<ReadJournal>(item.query).count == 1; ++seat) {
+      if (item.asker == verifier_.warden(seat).key) return first_warden - seat;
+    }
+    return std::nullopt;
+  }
   const auto admitted = state.gateway(*gateway);
   if (!admitted || admitted->key != item.asker) return std::nullopt;
   return admitted->institution;
@@ -181,6 +190,7 @@ std::vector<ForwardedQueries::Admitted> ForwardedQueries::take_admitted(const Ex
 }
 
 void ForwardedQueries::send(CallerId caller, FromDoor reply) {
+  if (caller == self) return on_own_answer(std::get<JournalRun>(reply));
   const auto door = doors_.find(caller >> caller_bits);
   if (door == doors_.end()) return;
   QueryReply message{caller & caller_mask};

@@ -6,6 +6,7 @@
 #include "door/fair_queue.hpp"
 #include "execution/executor.hpp"
 #include "protocol/links.hpp"
+#include "protocol/verifier.hpp"
 
 namespace keelhold {
 
@@ -23,8 +24,13 @@ class ForwardedQueries final : public CallerLinks {
  public:
   using Admitted = std::tuple<CallerId, HistoryQuery, InstitutionId>;
 
-  ForwardedQueries(const Cluster& cluster, Runtime& runtime, PeerLinks& links)
-      : cluster_(cluster), runtime_(runtime), links_(links) {}
+  // The replica itself, as a caller of its archive. Links are numbered from 1, so no door's caller is.
+  static constexpr CallerId self = 0;
+
+  ForwardedQueries(const Verifier& verifier, Runtime& runtime, PeerLinks& links)
+      : verifier_(verifier), cluster_(verifier.cluster()), runtime_(runtime), links_(links) {}
+
+  std::function<void(const JournalRun&)> on_own_answer;
 
   // `other_seat` is the door's, unless that is this replica's. `state` is null while the replica has none.
   void on_query(PeerId door, std::optional<Seat> other_seat, const ForwardedQuery& query,
@@ -58,6 +64,7 @@ class ForwardedQueries final : public CallerLinks {
   void queue_from_other_seat(Item item, InstitutionId institution);
   void check_signatures(std::vector<Item> items);
 
+  const Verifier& verifier_;
   const Cluster& cluster_;
   Runtime& runtime_;
   PeerLinks& links_;

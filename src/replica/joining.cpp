@@ -42,6 +42,7 @@ Joining::Joining(const Parts& parts)
       catch_up_(parts.catch_up),
       log_replay_(parts.log_replay),
       pipeline_(parts.pipeline),
+      marker_(parts.marker),
       epochs_(pipeline_.epochs()),
       fetcher_(process_, peers_, checkpoints_,
                [this](StateMachine checkpoint) { on_installed(std::move(checkpoint)); }) {}
@@ -159,6 +160,7 @@ void Joining::on_new_state() {
 void Joining::on_installed(StateMachine checkpoint) {
   if (state() && checkpoint.height() <= state()->height()) return;
   process_.runtime.info("installed checkpoint {}", checkpoint.height());
+  marker_.on_jump();
   pipeline_.jump_to(std::move(checkpoint));
   on_new_state();
   start_log_file();
@@ -175,7 +177,12 @@ void Joining::replay_own_blocks() {
   const auto* restoring = std::get_if<Restoring>(&stage_);
   if (restoring == nullptr) return;
   const LogStart& start = restoring->votes.start;
-  log_replay_.poll({state()->height(), state()->chain().blocks}, {start.executed, start.chain});
+  log_replay_.poll({state()->height(), state()->chain().blocks}, {start.executed, start.chain},
+                   restoring->votes.records);
+}
+
+Time Joining::worked_at() const {
+  return log_replay_.is_reading() ? process_.now() : std::max(pipeline_.worked_at(), fetcher_.worked_at());
 }
 
 void Joining::on_blocks(Seat from, const std::vector<Block>& blocks) {
@@ -248,12 +255,14 @@ void Joining::tell_witnesses_of_state() {
   const Chain& chain = state()->chain();
   const Epoch epoch = chain.terms.epoch;
   const bool is_at_start = state()->height() == chain.terms.start;
-  witnesses_.on_state({state()->height(), chain.blocks, is_at_start ? epoch - 1 : epoch, epoch},
-                      log_.last_mark());
+  witnesses_.on_state(
+      {state()->height(), chain.blocks, is_at_start ? epoch - 1 : epoch, epoch, checkpoints_.newest()},
+      log_.last_mark());
 }
 
 // Blocks are cheaper than a checkpoint, so a replica that has state turns to this only when they do not come.
 Time Joining::transfer_state() {
+  fetcher_.vouch_for(witnesses_.copy().basis().checkpoint);
   if (!state()) return fetcher_.poll(std::nullopt, true);
   // Its own votes can show that it is behind, when too few peers are ahead to say so.
   const Duration stuck_for = std::holds_alternative<Restoring>(stage_)

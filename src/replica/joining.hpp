@@ -5,6 +5,7 @@
 #include "protocol/control_messages.hpp"
 #include "replica/checkpoint_fetcher.hpp"
 #include "replica/commit_pipeline.hpp"
+#include "replica/journal_marker.hpp"
 
 namespace keelhold {
 
@@ -26,6 +27,7 @@ class Joining {
     const CatchUp& catch_up;
     LogReplay& log_replay;
     CommitPipeline& pipeline;
+    JournalMarker& marker;
   };
 
   explicit Joining(const Parts& parts);
@@ -42,6 +44,9 @@ class Joining {
   void on_executed(bool is_checkpoint);
   CheckpointFetcher& fetcher() { return fetcher_; }
   const CheckpointFetcher& fetcher() const { return fetcher_; }
+
+  // When the replica last came nearer to a later state, or was held up by its own disk or CPU.
+  Time worked_at() const;
 
   // Its votes rest on a block that the state has not reached.
   bool is_restoring() const { return std::holds_alternative<Restoring>(stage_); }
@@ -92,6 +97,7 @@ class Joining {
   const CatchUp& catch_up_;
   LogReplay& log_replay_;
   CommitPipeline& pipeline_;
+  JournalMarker& marker_;
   Epochs& epochs_;
 
   CheckpointFetcher fetcher_;

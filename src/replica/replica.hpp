@@ -55,7 +55,7 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
   Time answer_queries() override;
   void on_executed(bool is_checkpoint) override { joining_.on_executed(is_checkpoint); }
 
-  void stop_at_fork();
+  void stop_at_fork(const std::string& details);
   void consider_deposing_leader();
   bool has_lost_leader(const Ordering& ordering) const;
   void consider_stopping();
@@ -97,6 +97,7 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
   Witnesses witnesses_;
   Checkpoints checkpoints_;
   Archive archive_;
+  JournalMarker marker_;
 
   CatchUp catch_up_;
   LogReplay log_replay_;

@@ -182,13 +182,21 @@ std::vector<CheckpointName> Checkpoints::names() const {
   return names;
 }
 
+CheckpointName Checkpoints::newest() const {
+  for (const auto& [height, file] : on_disk_ | std::views::reverse) {
+    if (file) return file->name();
+  }
+  return {};
+}
+
 std::shared_ptr<const CheckpointFile> Checkpoints::find(const CheckpointName& name) const {
   const auto found = on_disk_.find(name.height);
   const bool is_held = found != on_disk_.end() && found->second && found->second->name() == name;
   return is_held ? found->second : nullptr;
 }
 
-Height Checkpoints::prune(std::optional<Height> in_use) {
+Height Checkpoints::prune(std::optional<Height> in_use, std::optional<Height> unproven) {
+  if (spared_ && !unproven) remove(*std::exchange(spared_, std::nullopt), nullptr);
   auto intact = static_cast<std::size_t>(
       std::ranges::count_if(on_disk_, [&](const auto& one) { return !is_bad(one.first); }));
   const Retention kept = usual_pieces() >= large_state_pieces ? of_large_state : of_small_state;
@@ -198,7 +206,11 @@ Height Checkpoints::prune(std::optional<Height> in_use) {
     auto oldest = on_disk_.extract(on_disk_.begin());
     if (is_bad(oldest.key())) continue;
     --intact;
-    remove(oldest.key(), std::move(oldest.mapped()));
+    if (unproven && oldest.key() <= *unproven && *unproven < on_disk_.begin()->first) {
+      spared_ = oldest.key();
+    } else {
+      remove(oldest.key(), std::move(oldest.mapped()));
+    }
   }
   return on_disk_.empty() ? Height{} : on_disk_.begin()->first;
 }

@@ -43,6 +43,8 @@ class Checkpoints {
   bool is_congested() const { return frozen_.size() >= most_frozen; }
 
   std::vector<CheckpointName> names() const;
+  // All zeros if there is none.
+  CheckpointName newest() const;
   std::shared_ptr<const CheckpointFile> find(const CheckpointName& name) const;
 
   void on_damaged(Height height, const Error& error);
@@ -50,8 +52,9 @@ class Checkpoints {
   const BadFiles& bad_files() const { return bad_files_; }
 
   // Removes old checkpoints, but keeps for a while what follows `in_use`, for a peer that is working from
-  // there. Returns the height of the oldest that is left.
-  Height prune(std::optional<Height> in_use);
+  // there. Returns the height of the oldest that is left. The file from which the block `unproven` can be
+  // reached stays on the disk, though nothing uses it.
+  Height prune(std::optional<Height> in_use, std::optional<Height> unproven = {});
 
  private:
   static constexpr std::size_t most_frozen = 2;
@@ -74,6 +77,7 @@ class Checkpoints {
   Files& files_;
   BadFiles bad_files_{runtime_, files_};
   std::map<Height, std::shared_ptr<const CheckpointFile>> on_disk_;  // null if the index is bad
+  std::optional<Height> spared_;                                     // by prune()
   std::deque<Frozen> frozen_;
   Time frozen_at_;
   bool writing_ = false;

@@ -231,6 +231,7 @@ void Log::remember(StoredBlock stored) {
 void Log::start_file(LogStart start, const std::vector<OrderingRecord>& records) {
   if (open_frame_ && open_frame_->has_records()) close_frame();
   handles_.push_back(std::make_shared<Handle>(Handle{handles_.empty() ? 1 : handles_.back()->number + 1}));
+  handles_.back()->start = start.executed;
   handles_.back()->over = std::exchange(spare_, {});
   const u64 salt = runtime_.random() | 1U;
   open_frame_.emplace(salt, 0);
@@ -350,7 +351,7 @@ void Log::forget_blocks_above(Height executed) {
   while (!blocks_.empty() && blocks_.back().block.height > executed) blocks_.pop_back();
 }
 
-void Log::drop_through(Height height) {
+void Log::drop_through(Height height, std::optional<Height> unproven) {
   for (std::size_t dropped = 0; !blocks_.empty() && blocks_.front().block.height <= height; ++dropped) {
     if (dropped == max_blocks_dropped) return;
     blocks_.pop_front();
@@ -359,7 +360,7 @@ void Log::drop_through(Height height) {
   if (!is_synced(newest_file_mark_)) return;
   const auto is_needed = [&](const std::shared_ptr<Handle>& handle) {
     return handle == handles_.back() || handle->highest_block > height || handle->number <= kept_through_ ||
-           bad_files_.contains(numbered_name(log_prefix, handle->number));
+           handle->start < unproven || bad_files_.contains(numbered_name(log_prefix, handle->number));
   };
   for (auto next = handles_.begin();
        (next = std::find_if_not(next, handles_.end(), is_needed)) != handles_.end();) {

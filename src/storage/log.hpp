@@ -31,7 +31,7 @@ class Log {
     bool is_named = false;
     Spare over;
     Height highest_block;
-    Height start;  // the block that its start names, if read() found the file
+    Height start;  // the block that its start names
   };
 
   struct StoredBlock : LoggedBlock {
@@ -84,8 +84,8 @@ class Log {
   // Those below an installed checkpoint stay: this replica's votes have promised that it can serve them.
   void forget_blocks_above(Height executed);
   // Removes the files that hold nothing above `height`, but for one that the next file is written over.
-  // After very many blocks, that takes several calls.
-  void drop_through(Height height);
+  // After very many blocks, that takes several calls. Files that were begun before the block `unproven` stay.
+  void drop_through(Height height, std::optional<Height> unproven = {});
 
   void on_read_failed(const StoredBlock& stored, const Error& error);
   BadFiles& bad_files() { return bad_files_; }

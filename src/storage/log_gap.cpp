@@ -1,5 +1,7 @@
 #include "storage/log_gap.hpp"
 
+#include <ranges>
+
 namespace keelhold {
 
 LogGap::LogGap(Seat seats, BlockChain from, BlockChain to)
@@ -14,6 +16,16 @@ void LogGap::on_offer(Seat seat, const Block& block) {
   if (block.height < to_.height) return;
   if (offer.chain == to_.digest) known_ = std::move(offer.blocks);
   offer = {from_.digest};
+}
+
+void LogGap::on_locked(const std::map<Height, Block>& locked) {
+  for (Seat seat = 0; seat < offers_.size() && !is_known(); ++seat) {
+    const std::ranges::subrange rest(locked.lower_bound(wanted_from(seat)), locked.upper_bound(to_.height));
+    Digest chain = offers_[seat].chain;
+    for (const auto& [height, block] : rest) chain = extend_chain(chain, digest_of(block));
+    if (chain != to_.digest) continue;
+    for (const auto& [height, block] : rest) on_offer(seat, block);
+  }
 }
 
 bool LogGap::holds(const Block& block) const {

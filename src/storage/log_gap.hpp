@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "execution/block_chain.hpp"
 #include "protocol/ordering_messages.hpp"
 
@@ -23,6 +25,8 @@ class LogGap {
   Height wanted_from(Seat seat) const { return from_.height + 1 + offers_[seat].blocks.size(); }
 
   void on_offer(Seat seat, const Block& block);
+  // Blocks that this replica has locked. No peer may have executed the gap's last few, and these may be they.
+  void on_locked(const std::map<Height, Block>& locked);
   bool holds(const Block& block) const;
 
  private:

@@ -23,6 +23,7 @@ bool VoteCopy::join(const VoteBasis& basis) {
     basis_.executed = basis.executed;
     basis_.chain = basis.chain;
   }
+  basis_.checkpoint = std::max(basis_.checkpoint, basis.checkpoint);
   basis_.newest = std::max(basis_.newest, basis.newest);
   basis_.oldest = std::max({basis_.oldest, basis.oldest, basis_.newest - 1});
   epochs_.erase(epochs_.begin(), epochs_.lower_bound(basis_.oldest));

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "consensus/effects.hpp"
+#include "protocol/recovery_messages.hpp"
 
 namespace keelhold {
 
@@ -21,6 +22,8 @@ struct VoteBasis {
   // The epochs in which the replica may still vote: two, until the newer has executed a block.
   Epoch oldest;
   Epoch newest;
+  // The newest that the replica has written. After its disk is set back, it takes this one from any seat.
+  CheckpointName checkpoint;
 };
 
 // A whole copy or a delta, as a witness keeps it.

@@ -2,10 +2,11 @@
 
 namespace keelhold {
 
-void LogReplay::poll(const BlockChain& executed, const BlockChain& logged) {
+void LogReplay::poll(const BlockChain& executed, const BlockChain& logged,
+                     std::span<const OrderingRecord> votes) {
   const Height next = executed.height + 1;
   const Log::StoredBlock* stored = log_.find(next);
-  if (stored == nullptr) return fill_gap(executed, logged);
+  if (stored == nullptr) return fill_gap(executed, logged, votes);
   if (reading_ || read_.block.height == next) return;
   if (tried_ == next && runtime_.now() < retry_at_) return;
   reading_ = true;
@@ -22,7 +23,8 @@ void LogReplay::poll(const BlockChain& executed, const BlockChain& logged) {
       });
 }
 
-void LogReplay::fill_gap(const BlockChain& executed, const BlockChain& logged) {
+void LogReplay::fill_gap(const BlockChain& executed, const BlockChain& logged,
+                         std::span<const OrderingRecord> votes) {
   const Log::StoredBlock* later = log_.find_above(executed.height);
   const BlockChain end = later != nullptr ? BlockChain{later->block.height - 1, later->chain_before} : logged;
   if (end.height <= executed.height || end.height > executed.height + LogGap::most_blocks) return;
@@ -33,9 +35,22 @@ void LogReplay::fill_gap(const BlockChain& executed, const BlockChain& logged) {
   }
   if (now < ask_at_ || catch_up_.decided(executed.height + 1) != nullptr) return;
   ask_at_ = now + 2 * beat;
+  offer_locked_blocks(votes);
   for (const auto& [id, peer] : peers_.all()) {
     const Height first = gap_->is_known() ? executed.height + 1 : gap_->wanted_from(peer.lease.terms.seat);
     if (peer.executed > executed.height) peers_.send(id, FetchBlocks{first});
+  }
+}
+
+void LogReplay::offer_locked_blocks(std::span<const OrderingRecord> votes) {
+  // A later lock on a height comes later in the list.
+  std::map<Height, Block> locked;
+  for (const OrderingRecord& record : votes) {
+    if (const auto* lock = std::get_if<Lock>(&record)) locked[lock->block.height] = lock->block;
+  }
+  gap_->on_locked(locked);
+  for (const auto& [height, block] : locked) {
+    if (gap_->holds(block)) catch_up_.on_decided(block);
   }
 }
 

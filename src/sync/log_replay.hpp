@@ -19,12 +19,14 @@ class LogReplay {
         catch_up_(catch_up) {}
 
   // Offers the block after `executed`, and reads its batches. The log had once reached `logged`.
-  void poll(const BlockChain& executed, const BlockChain& logged);
+  void poll(const BlockChain& executed, const BlockChain& logged, std::span<const OrderingRecord> votes = {});
+  bool is_reading() const { return reading_; }
   void on_blocks(Seat from, const std::vector<Block>& blocks);
   SharedBatch find(const Tip& tip) const;
 
  private:
-  void fill_gap(const BlockChain& executed, const BlockChain& logged);
+  void fill_gap(const BlockChain& executed, const BlockChain& logged, std::span<const OrderingRecord> votes);
+  void offer_locked_blocks(std::span<const OrderingRecord> votes);
 
   Runtime& runtime_;
   Seat seats_;

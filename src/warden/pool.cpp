@@ -318,8 +318,19 @@ void Pool::wipe(Disk& disk) {
   const bool failed = condition(disk) == Condition::stopped && runtime_.now() > disk.ordered + stable_run;
   if (!disk.is_ordered_to<Wipe>())
     record_wipe(state_, disk, settings_.hosts[disk.place.host].role, schedule_, runtime_.now());
-  if (!disk.is_ordered_to<Wipe>() || failed) order(disk, Wipe{disk.is_disputed});
+  if (!disk.is_ordered_to<Wipe>() || failed)
+    order(disk, Wipe{disk.is_disputed ? DiskJournal::disputed : DiskJournal::unchecked});
   state_.note_own_bay(disk.place);
+}
+
+std::optional<DiskMark> Pool::unproven_mark(const Disk& disk) const {
+  const BayReport* said = disk.is_ordered_to<Wipe>() ? bay(disk.place) : nullptr;
+  return said != nullptr && said->serial == disk.order.serial ? said->unproven : std::nullopt;
+}
+
+void Pool::finish_wipe(Disk& disk, bool is_continued) {
+  disk.is_disputed = !is_continued;
+  order(disk, Wipe{is_continued ? DiskJournal::continued : DiskJournal::disputed});
 }
 
 void Pool::grant(Disk& disk, Role role, Grant duties) {

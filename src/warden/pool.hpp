@@ -54,6 +54,8 @@ class Pool {
   const DoorReport* door_report(const Disk& disk) const;
   std::string trouble(const Disk& disk) const;
   bool lease_has_ended(const Disk& disk) const;
+  // Set while the agent holds back the order to wipe the disk: see ForkCheck.
+  std::optional<DiskMark> unproven_mark(const Disk& disk) const;
 
   // The state has a disk there.
   bool is_used(Place place) const;
@@ -77,6 +79,8 @@ class Pool {
   bool restart(Disk& disk);
   void kill(Disk& disk);
   void wipe(Disk& disk);
+  // For a disk with an unproven_mark(). Unless the journal continues that, the disk is set aside.
+  void finish_wipe(Disk& disk, bool is_continued);
   // Passes the operators' word on to the disk's process, if that is waiting for it.
   void confirm(const Disk& disk);
   // Signs the lease of a process that has been born, unless its order has had one. `duties` lacks just that.

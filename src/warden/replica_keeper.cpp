@@ -93,7 +93,19 @@ void ReplicaKeeper::recall(const CopyOwner& owner, Duration max_lease) {
     if (terms.incarnation <= state_.last_incarnation) return;
     state_.last_incarnation = terms.incarnation;
     const std::optional<Place> place = settings_.replica_place_at(terms.addresses.peers);
-    if (!place || pool_.is_used(*place)) return;
+    // Whatever the old state has in that bay was wiped before this lease was signed, unless the warden has
+    // gone on from that state, and used the bay again.
+    const auto is_known_there = [&](const ReplicaDisk& one) {
+      const Disk& other = one.disk;
+      return other.place == place &&
+             (other.created > opened_ || pool_.condition(other) == Condition::running ||
+              (watch_.header() && watch_.header()->roster[settings_.seat] == other.incarnation));
+    };
+    if (!place || std::ranges::any_of(state_.replicas, is_known_there)) return;
+    std::erase_if(state_.replicas, [&](const ReplicaDisk& one) { return one.disk.place == *place; });
+    std::erase_if(state_.strays, [&](const Disk& one) { return one.place == *place; });
+    if (state_.rebuild && state_.rebuild->successor && state_.replica(*state_.rebuild->successor) == nullptr)
+      state_.rebuild->successor.reset();
     replica = &state_.replicas.emplace_back(ReplicaDisk{{terms.incarnation, *place}});
   }
   Disk& disk = replica->disk;
@@ -543,7 +555,9 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
       describe_witnesses(disk, status.alarms);
       if (disk.missing_block && has_stood_still()) {
         alarm("batches_lost",
-              fmt::format("the cluster has stopped: no replica that answers has all of block {}",
+              fmt::format("the cluster has stopped: no replica that answers has all of block {}, or "
+                          "can prove it. If that lasts with every seat up, wipe nothing, and put a true "
+                          "disk back, or run `keelhold recover` on all seats' disks",
                           *disk.missing_block));
       }
       if (disk.unfit_seats > faults_ && has_stood_still()) {

@@ -185,10 +185,9 @@ Time RosterWatch::poll_read() {
   return now + read_beat;
 }
 
-void RosterWatch::submit(const Request& request) {
+void RosterWatch::send_to_doors(const ToDoor& message) {
   for (const auto& [address, door] : doors_) {
-    if (runtime_.now() - door.heard < lately * silent_door_slowdown)
-      links_.send_to_door(address, Submit{request});
+    if (runtime_.now() - door.heard < lately * silent_door_slowdown) links_.send_to_door(address, message);
   }
 }
 

@@ -23,7 +23,8 @@ class RosterWatch {
   // Probes what is due, more often while a handover is `awaited`. Returns when more will be.
   Time poll(bool awaited);
   // To every door that has answered lately.
-  void submit(const Request& request);
+  void send_to_doors(const ToDoor& message);
+  void submit(const Request& request) { send_to_doors(Submit{request}); }
 
   // The newest that f + 1 seats were seen to attest. Doors may be withholding newer ones.
   const std::optional<BlockHeader>& header() const { return header_; }

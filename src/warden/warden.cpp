@@ -5,6 +5,7 @@
 #include "protocol/limits.hpp"
 #include "storage/first_disk.hpp"
 #include "warden/door_keeper.hpp"
+#include "warden/fork_check.hpp"
 #include "warden/inheritance.hpp"
 #include "warden/predecessor_reader.hpp"
 #include "warden/replica_keeper.hpp"
@@ -98,6 +99,7 @@ struct Warden::Parts {
   VaultKeeper vault{cluster, settings, runtime, state, pool, watch};
   DoorKeeper doors{cluster, settings, runtime, state, pool, watch};
   Inheritance inheritance{cluster, settings, runtime, state, pool, watch};
+  ForkCheck fork_check{cluster, settings, key, runtime, state, pool, watch};
 
   Expected<> check_still_appointed() {
     if (store.obstacle()) return tl::unexpected(*store.obstacle());
@@ -277,6 +279,7 @@ void Warden::on_door_message(const Address& door, const FromDoor& message) {
   if (!parts_->clocks.confirms(parts_->runtime.now())) return;
   if (const auto* standing = std::get_if<DoorStanding>(&message)) parts_->watch.on_standing(door, *standing);
   if (const auto* answer = std::get_if<Answer>(&message)) parts_->watch.on_answer(door, *answer);
+  if (const auto* run = std::get_if<JournalRun>(&message)) parts_->fork_check.on_answer(*run);
 }
 
 void Warden::on_warden_message(Seat from, const PublicKey& key, const ClockMessage& message) {
@@ -352,6 +355,7 @@ Time Warden::poll() {
     parts.doors.decide();
     parts.vault.decide();
     parts.replicas.make_room(parts.vault);
+    parts.fork_check.decide(parts.replicas.lacks_host());
   }
   parts.doors.observe();
   parts.vault.observe();

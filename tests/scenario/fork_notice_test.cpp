@@ -1,4 +1,4 @@
-// Each simulated host fails the run if it uses a disk with a notice again, or keeps any but the first.
+// Each simulated host fails the run if it uses a disk with a notice again, or wipes one.
 
 #include "storage/fork_notice.hpp"
 

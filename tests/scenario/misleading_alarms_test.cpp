@@ -24,7 +24,6 @@ TEST_F(MisleadingAlarms, SlowCheckpointsAreNotCalledLostBatches) {
     for (Seat seat = 0; seat < 4; ++seat) was_raised |= has_alarm(seat, "batches_lost");
   }
   ASSERT_TRUE(settles()) << "nothing was lost";
-  const KnownBug known("R739");
   EXPECT_FALSE(was_raised);
 }
 

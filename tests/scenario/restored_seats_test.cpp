@@ -63,8 +63,6 @@ TEST_F(RestoredSeats, OneTrueDiskIsEnoughHoweverOldTheOthersAre) {
       order_blocks_through(report(1).executed + 20 * world().plan.shape.checkpoint_blocks));
   cut_all_power_and_restore();
   for (const auto& seat : world().seats) seat->boot();
-
-  known_bug.emplace("R721");
   EXPECT_TRUE(settles());
 }
 

@@ -4,6 +4,7 @@
 #include "history/store_marks.hpp"
 #include "storage/first_disk.hpp"
 #include "storage/fork_notice.hpp"
+#include "storage/mark_file.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -173,13 +174,18 @@ Expected<bool> Host::has_fork_notice(Bay bay) {
   return role_ == Role::replica && disk(bay).files.peek(fork_notice_name) != nullptr;
 }
 
+Expected<std::optional<DiskMark>> Host::journal_mark(Bay bay) {
+  return role_ == Role::replica ? read_mark(disk(bay).files) : std::nullopt;
+}
+
 void Host::empty(Bay bay, bool sets_aside) {
-  if (sets_aside != (has_fork_notice(bay) == true && !aside_))
-    stage_.fail("{} does not keep exactly the first disk with a fork notice", name_);
+  // No run forks, so only a forged disk can have a mark that the journal does not continue.
+  if (has_fork_notice(bay) == true ? !sets_aside : sets_aside && !disk(bay).forged)
+    stage_.fail("{} does not keep exactly the disks that claim a fork", name_);
   runtime_->post(stage_.random().between(1ms, longest_wipe), [this, bay, sets_aside] {
     BayDisk& wiped = disk(bay);
     if (sets_aside) {
-      aside_.emplace().copy_from(wiped.files);
+      if (!aside_) aside_.emplace().copy_from(wiped.files);
       stage_.count("disks set aside");
     }
     if (wiped.last_lease && role_ == Role::replica) {

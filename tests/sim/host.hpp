@@ -65,7 +65,7 @@ class Host final : Machine {
   BayDisk& disk(Bay bay) { return slots_[bay].disk; }
   // The seat's store, on a vault host.
   MemoryFiles& written_by(Bay bay) { return role_ == Role::vault ? store_ : disk(bay).files; }
-  // The disk with a fork notice that the host keeps. An operator may take it away.
+  // The first disk that the host has set aside. An operator may take it away.
   std::optional<MemoryFiles>& aside() { return aside_; }
   Process* process(Bay bay) { return slots_[bay].process.get(); }
 
@@ -86,6 +86,7 @@ class Host final : Machine {
   void kill(Bay bay) override { crash(bay, "killed"); }
   void wipe(Bay bay) override { empty(bay, false); }
   Expected<bool> has_fork_notice(Bay bay) override;
+  Expected<std::optional<DiskMark>> journal_mark(Bay bay) override;
   void set_aside(Bay bay) override { empty(bay, true); }
   bool has_set_aside() override { return aside_.has_value(); }
   Term warden_term() override { return term_; }

@@ -77,6 +77,29 @@ TEST_F(SetAside, NoMoreThanAQuarterOfTheRoomIsKept) {
   EXPECT_TRUE(fs::exists(scratch.path / "disks/set-aside" / log));
 }
 
+TEST_F(SetAside, LaterDisksAreKeptBesideTheFirstInWhatItLeaves) {
+  const fs::path disks_folder = bay.parent_path();
+  for (const std::size_t dropped : {0, 1}) {
+    ASSERT_TRUE(disks.claim(0));
+    write({"fork", log, checkpoint});
+    fs::resize_file(bay / checkpoint, fs::space(bay).available * 9 / 40);
+    EXPECT_EQ(disks.set_aside(0), dropped);
+  }
+  EXPECT_TRUE(fs::exists(disks_folder / "set-aside" / checkpoint));
+  EXPECT_TRUE(fs::exists(disks_folder / "set-aside-2" / log));
+  fs::remove_all(disks_folder / "set-aside");
+  EXPECT_TRUE(disks.has_set_aside());
+}
+
+TEST_F(SetAside, AnIntrudersMarkThatIsNoneHoldsUpNoWipe) {
+  ASSERT_EQ(::mkfifo((bay / "journal-mark").c_str(), 0600), 0);
+  EXPECT_FALSE(disks.journal_mark(0).value());
+  fs::remove(bay / "journal-mark");
+  write({"journal-mark"});
+  fs::permissions(bay / "journal-mark", fs::perms::none);
+  EXPECT_FALSE(disks.journal_mark(0).value());
+}
+
 TEST_F(SetAside, NoMoreThan4096FilesAreKept) {
   write({"fork"});
   for (u64 number = 0; number < 4100; ++number) write({numbered_name("log-", number)});

@@ -57,7 +57,8 @@ struct OtherSeatsQueries : testing::Test {
   fakes::FakeRuntime runtime{scheduler};
   fakes::FakePeerLinks links;
   Executor state{runtime, first_state()};
-  ForwardedQueries queries{cluster, runtime, links};
+  Verifier wardens{cluster};
+  ForwardedQueries queries{wardens, runtime, links};
   std::vector<Admitted> admitted;
 };
 

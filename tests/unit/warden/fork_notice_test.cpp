@@ -3,7 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include "fakes/known_bug.hpp"
 #include "unit/warden/seat_rig.hpp"
 
 namespace keelhold {
@@ -88,6 +87,43 @@ TEST_F(ForkNotices, OneOnEveryDiskStopsNoRebuildAndDisplacesNoEarlierDisk) {
         << round;
     EXPECT_EQ(kept_on(host), first);
   }
+}
+
+TEST_F(ForkNotices, AHostThatKeepsADiskKeepsTheNextToo) {
+  RigHost& host = stop_with_notice(first);
+  host.aside = RigHost::Disk{};
+  EXPECT_TRUE(rig.run_until([&] { return host.disks_set_aside == 1; }, 10s));
+}
+
+// The warden takes it for the first incarnation's, and no witness says otherwise.
+TEST_F(ForkNotices, ADiskWhoseMarkNamesTheSeatedIncarnationIsNotWiped) {
+  constexpr Incarnation forgotten{9};
+  RigHost& host = *rig.host_of(first);
+  host.power_off();
+  rig.run_for(8s);
+  ASSERT_GT(rig.seated, first);
+  rig.handovers_commit = false;
+  rig.seated = forgotten;
+  ++rig.epoch;
+  host.disks.at(0).mark = DiskMark{forgotten};
+  rig.run_for(1s);
+  host.power_on();
+  rig.run_for(10s);
+  EXPECT_EQ(rig.host_of(first), &host);
+  rig.handovers_commit = true;
+  EXPECT_TRUE(rig.run_until([&] { return rig.host_of(first) == nullptr; }, 10s));
+}
+
+// The rig's doors prove no entry.
+TEST_F(ForkNotices, ADiskThatCannotBeComparedIsKeptAndStopsNoRebuild) {
+  rig.sealed = 1;
+  for (int round = 0; round < 6; ++round) {
+    const Incarnation held = rig.seated;
+    rig.host_of(held)->disks.at(0).mark = DiskMark{held, rig.height(), 1, Digest{1}};
+    ASSERT_TRUE(rig.run_until([&] { return rig.seated > held; }, 1min)) << round;
+    if (round < 2) EXPECT_FALSE(rig.has_alarm("fork_detected"));
+  }
+  EXPECT_EQ(kept_on(*rig.hosts[0]), first);
 }
 
 // A signed handover may still seat each of them, so none can be wiped until a later one is seated.
@@ -184,12 +220,12 @@ TEST_F(RolledBackLedger, FSeatsCannotFeignAFork) {
 }
 
 TEST_F(RolledBackLedger, TheDiskIsKeptThoughTheOtherSideIsTheLongerWhenItIsFirstSeen) {
+  host.disks.at(0).mark = DiskMark{first, rig.height(), 1, Digest{1}};
   host.power_off();
   order_block_at(2'000'000);
   ASSERT_TRUE(rig.run_until([&] { return rig.warden->status().rebuilds == 2; }, 80s));
   host.power_on();
   ASSERT_TRUE(rig.run_until([&] { return rig.host_of(first) == nullptr; }, 1min));
-  const KnownBug known("W460");
   EXPECT_EQ(kept_on(host), first);
 }
 

@@ -86,7 +86,8 @@ Expected<bool> RigHost::has_fork_notice(Bay bay) {
 }
 
 void RigHost::set_aside(Bay bay) {
-  aside = disks.at(bay);
+  if (!aside) aside = disks.at(bay);
+  ++disks_set_aside;
   wipe(bay);
 }
 

@@ -23,6 +23,7 @@ class RigHost final : public Machine {
     bool hangs = false;          // each process that is started on it
     bool has_fork_notice = false;
     u64 junk = 0;  // in segments
+    std::optional<DiskMark> mark;
   };
 
   struct Process {
@@ -57,6 +58,9 @@ class RigHost final : public Machine {
   void kill(Bay bay) override;
   void wipe(Bay bay) override;
   Expected<bool> has_fork_notice(Bay bay) override;
+  Expected<std::optional<DiskMark>> journal_mark(Bay bay) override {
+    return disks.contains(bay) ? disks.at(bay).mark : std::nullopt;
+  }
   void set_aside(Bay bay) override;
   bool has_set_aside() override { return aside.has_value(); }
   Term warden_term() override { return term_; }
@@ -74,7 +78,8 @@ class RigHost final : public Machine {
   bool wipes_fail = false;
   bool vaults_crash = false;
   bool looks_fail = false;
-  std::optional<Disk> aside;
+  std::optional<Disk> aside;  // the first
+  std::size_t disks_set_aside = 0;
   std::map<Bay, Disk> disks;
   std::map<Bay, Process> processes;
 
