@@ -1,10 +1,20 @@
 # R490: In some seeds the cluster stays stopped
 
-**How it showed.** In seeds 2735, 9399, 10048, 11305, 13888, 14900, a request is unanswered 90 s after the faults.
+**How it showed.** In seeds 2735, 9399, 10048, 11305, 13888, 14900, a request was unanswered 90 s after the faults. At 5c7fea0f those pass, and 1189 and 3863 fail in the same way.
 
 **Found by** [17,600 seeds at f2eb8bd3](../faults-against-operations.md).
 
-**Cause.** Not established. Only 2735 and 9399 were read. In both, every seat loses power and hosts are lost for good. Two of four replicas then vote, and another is resumed again and again, and stays catching up.
-The faults may be more than the promises cover.
+**Cause.** It is the same in both later seeds. The vault hosts are cut off while a seat is rebuilt, so only two witnesses ever get the new replica's votes. The host of one is then lost for good, and the seat loses power.
+The replica comes back to one copy, a dead witness, and witnesses that have nothing. It cannot tell those from ones that have lost their files, nor so its disk from an old one. It rightly waits for a rebuild, which cannot commit, since another seat is out too.
 
-**What was tried.** Nothing. Begin with `keelhold-sim --seed 2735`. It has no test that is expected to fail.
+The simulator counted such a seat as sound, since it had lost only one host. And replacing that host did not end the wait: only `recover` did ([G686](g686-replacing-dead-witnesses-does-not-end-the-stall.md)).
+
+**Fix.** G686's: the operators replace the host, and `keelhold confirm-disks` ends the wait. The simulator now takes those steps, but only for a seat whose live witnesses' files have fewer than two copies, and only while more than f seats are out. Every check and limit after that is unchanged.
+
+**Rejected.**
+- Not drawing such faults. That would leave the way out untested.
+- Taking an empty witness for one that has confirmed nothing. It may have lost its files, and a transfer would then be lost with an old disk.
+
+**Cost.** Such a cluster stays stopped until the operators act.
+
+**Tests.** `WitnessHosts.*`, and the seeds with outages.

@@ -1,6 +1,7 @@
 #include "sim/outages.hpp"
 
 #include "warden/schedule.hpp"
+#include "witness/witness.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -15,6 +16,7 @@ constexpr Duration period_for_slow_disks = 140s;
 constexpr std::size_t early_payments = 400;
 constexpr Duration before_absence = 5s;
 constexpr Duration for_good = 1000h;
+constexpr Duration operators_pause = 7s;
 
 }  // namespace
 
@@ -53,7 +55,8 @@ void draw_outages(u64 seed, Plan& plan) {
   }
 }
 
-Outages::Outages(World& world) : world_(world), stage_(world.stage), random_(stage_.random()) {
+Outages::Outages(World& world, const DiskFaults& disks)
+    : world_(world), disks_(disks), stage_(world.stage), random_(stage_.random()) {
   if (!world.plan.outages) return;
   const Plan::Outages& chosen = *world.plan.outages;
   for (u64 count = 0; count < chosen.lost_hosts; ++count)
@@ -78,6 +81,42 @@ void Outages::calm() {
   for (const auto& seat : world_.seats) {
     for (const auto& host : seat->hosts()) host->start_time = {};
   }
+  if (!bereft_.empty()) stage_.scheduler.after(2 * operators_pause, [this] { follow_runbook(); });
+}
+
+// Its replica has been restarted, and only one of its witnesses has a copy to show. One dead host is enough for
+// that, if another witness was cut off for all of the replica's life.
+bool Outages::lacks_copies(SeatMachines& seat) const {
+  const std::optional<SeatMachines::Room> room = seat.incumbent();
+  if (!room || seat.is_voting()) return false;
+  const Incarnation voter = room->disk().last_lease.value().terms.incarnation;
+  return std::ranges::count_if(seat.witnesses(), [&](Host* host) {
+           const auto owners = find_copy_owners(stage_.cluster(), seat.seat(), host->witness().files);
+           return !host->is_kept_down() && std::ranges::any_of(owners, [&](const CopyOwner& owner) {
+             return owner.voter.incarnation == voter;
+           });
+         }) < static_cast<std::ptrdiff_t>(WitnessLimits::write_quorum);
+}
+
+// Such a replica cannot know its votes. Only if that puts more than f seats out, operators do as its alarm
+// says.
+void Outages::follow_runbook() {
+  const auto out = std::ranges::count_if(
+      world_.seats, [&](const auto& seat) { return world_.is_faulty(seat->seat()) || lacks_copies(*seat); });
+  if (std::cmp_less_equal(out, stage_.cluster().f())) return;
+  for (const auto& seat : world_.seats) {
+    if (world_.is_faulty(seat->seat()) || !lacks_copies(*seat)) continue;
+    for (Host* host : seat->witnesses()) {
+      if (!host->is_kept_down()) continue;
+      stage_.note("the operators replace host {}/{}", seat->seat(), host->site() % sites_per_seat);
+      seat->replace_witness(*host);
+      host->lose_record();
+      host->keep_down(false);
+      host->boot();
+    }
+    if (seat->warden() != nullptr && !disks_.is_rolled_back(seat->seat())) seat->warden()->confirm_disks();
+  }
+  stage_.scheduler.after(operators_pause, [this] { follow_runbook(); });
 }
 
 // A seat loses at most one host of each role, so it keeps room for a rebuild, and most of its agents. One

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/disk_faults.hpp"
 #include "sim/world.hpp"
 
 namespace keelhold::sim {
@@ -15,7 +16,7 @@ inline constexpr std::array rare_outage_events{"slow disks", "slow hosts"};
 // vaults that stay away, starts that take long, and sectors that can never be read.
 class Outages {
  public:
-  explicit Outages(World& world);
+  Outages(World& world, const DiskFaults& disks);
 
   // The vaults return, and hosts are quick again. What is lost stays lost, and a slow disk stays slow.
   void calm();
@@ -24,6 +25,8 @@ class Outages {
 
  private:
   void lose_host();
+  bool lacks_copies(SeatMachines& seat) const;
+  void follow_runbook();
   void send_vaults_away();
   void slow_disks();
   void slow_hosts();
@@ -32,6 +35,7 @@ class Outages {
   void during(u64 from, u64 until, void (Outages::*fault)());
 
   World& world_;
+  const DiskFaults& disks_;
   Stage& stage_;
   Random& random_;
   bool storming_ = true;

@@ -162,7 +162,7 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   ClockFaults clock_faults(world);
   RecoveryDrills drills(world, nemesis.disks(), seed);
   WardenThief thief(world);
-  Outages outages(world);
+  Outages outages(world, nemesis.disks());
   StallingAttacker staller(world);
   SiegeWatch siege(world);
   weather_storm(world, siege);
