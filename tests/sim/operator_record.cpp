@@ -54,7 +54,7 @@ std::optional<GatewayId> gateway_set_by(const Entry& entry) {
 
 // Two entries that set one gateway. A stop order leaves it as a numbered revocation does.
 bool leave_it_alike(const Entry& one, const Entry& other) {
-  return one.tail == other.tail;
+  return one.tail == other.tail || (one.type() == EntryType::revocation && other.type() == one.type());
 }
 
 // At some moment since the command began, the order's gateway was as the order had left it.
