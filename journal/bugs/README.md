@@ -9,18 +9,8 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [C750: Long texts take a replica past its bound on memory](c750-long-texts-pass-a-replicas-memory-bound.md)
 - [C751: The drills' images are approved without a word](c751-drill-images-are-approved-without-a-word.md)
 - [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
-- [G686: Replacing witnesses' dead hosts does not end the stall](g686-replacing-dead-witnesses-does-not-end-the-stall.md)
-- [G711: A final copy is lost without a crash, and the cluster stays stopped](g711-a-final-copy-is-lost-without-a-crash.md)
-- [G712: Readable ids beside lost ones stop a gateway](g712-readable-ids-beside-lost-ones-stop-a-gateway.md)
-- [G735: A statement chokes a slow link](g735-a-statement-chokes-a-slow-link.md)
-- [G744: One hashed key in 64 never gets a verdict](g744-a-hashed-key-never-gets-a-verdict.md)
-- [G749: In a busy book, a repeated `transfer` never gets its verdict](g749-a-repeat-in-a-busy-book-never-gets-its-verdict.md)
-- [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
+- [G880: One dead witness stops a seat, if another has never had a copy](g880-a-witness-that-never-had-a-copy.md)
 - [R490: In some seeds the cluster stays stopped](r490-seeds-in-which-the-cluster-stays-stopped.md)
-- [R715: A lost segment pins the safe mark](r715-a-lost-segment-pins-the-safe-mark.md)
-- [R721: One true disk is not enough if the others are far behind](r721-one-true-disk-far-ahead.md)
-- [R734: A scrub that lags skips segments in silence](r734-a-lagging-scrub-skips-segments.md)
-- [R736: A bay that is a file system of its own is never used, or never wiped](r736-lost-found-in-a-bay.md)
 - [R738: `KeelholdDiskFilling` does not see a store's disk](r738-no-alert-sees-a-stores-disk.md)
 - [R739: Slow disks raise `batches_lost`](r739-slow-disks-raise-batches-lost.md)
 - [R740: A clock that stops rebuilds is not named](r740-a-clock-that-stops-rebuilds-is-not-named.md)
@@ -31,18 +21,8 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
 - [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
-- [T714: The test of history's size fails on an overloaded machine](t714-the-test-of-historys-size-needs-a-fast-machine.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
-- [W621: An empty mount point takes the only copies of new segments](w621-a-mount-point-takes-the-only-copies.md)
-- [W646: Account numbers and positions that a recovery lost are given out again](w646-lost-account-numbers-are-given-out-again.md)
-- [W647: A second restore gives the first one's ids out again](w647-a-second-restore-repeats-ids.md)
-- [W667: A stopped key pays under another number, and a second stop is overruled](w667-two-gaps-in-stop-orders.md)
 - [W720: Two seats that come back from snapshots lose a confirmed transfer](w720-two-restored-seats-lose-a-transfer.md)
-- [W730: Intact segments are lost with their page](w730-intact-segments-are-lost-with-their-page.md)
-- [W731: A segment whose parts all survive does not heal](w731-a-segment-whose-parts-all-survive-does-not-heal.md)
-- [W732: One lost chunk hides its whole segment](w732-one-lost-chunk-hides-its-segment.md)
-- [W733: A flipped size is copied into an index](w733-a-flipped-size-is-copied-into-an-index.md)
-- [W742: In a quiet cluster, expired holds keep their money](w742-expired-holds-keep-their-money.md)
 
 ## Wrong answers and lost data
 - [W1: A key pays again after `outbox resume`](w1-a-key-pays-again-after-resume.md)
@@ -150,11 +130,14 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W606: A late seat called a good upgrade stale](w606-a-late-seat-called-a-good-upgrade-stale.md)
 - [W607: An upgrade wrote into an empty mount point](w607-an-upgrade-wrote-into-an-empty-mount-point.md)
 - [W620: A store that is replaced by the guide stays empty, and is called complete](w620-a-replaced-store-stays-empty.md)
+- [W621: An empty mount point takes the only copies of new segments](w621-a-mount-point-takes-the-only-copies.md)
 - [W625: A warden wipes files in a vault's bay as junk](w625-files-in-a-vaults-bay-are-wiped.md)
 - [W640: `recover` carries volumes off, and the next boot hides the new cluster](w640-recover-carries-volumes-off.md)
 - [W641: `recover` does not hear the witnesses of a seat that has no log](w641-recover-passes-over-lone-witnesses.md)
 - [W642: `recover` rejects what `upgrade` wrote](w642-recover-rejects-an-upgrades-first-disks.md)
 - [W643: `recover` and `provision` take what they cannot see for absent](w643-recover-skips-what-is-behind-a-link.md)
+- [W646: Account numbers and positions that a recovery lost are given out again](w646-lost-account-numbers-are-given-out-again.md)
+- [W647: A second restore gives the first one's ids out again](w647-a-second-restore-repeats-ids.md)
 - [W648: What no disk can tell `recover`](w648-what-no-disk-can-tell-recover.md)
 - [W649: `recover` calls a store damaged when a listing fails](w649-a-failed-listing-is-called-damage.md)
 - [W661: A key that is retried in another form pays again](w661-a-key-in-another-form-pays-again.md)
@@ -162,6 +145,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W663: Commands say "nothing moved" of a payment that was made](w663-answers-that-invite-paying-again.md)
 - [W664: A client returns a proxy's page as the outcome](w664-a-client-believes-a-proxy.md)
 - [W666: `pay-file` pays a subtotal, skips rows, or cuts an amount](w666-pay-file-misreads-rows.md)
+- [W667: A stopped key pays under another number, and a second stop is overruled](w667-two-gaps-in-stop-orders.md)
 - [W668: A declined transfer of 0 is looked up as `discarded`](w668-a-transfer-of-zero-is-called-discarded.md)
 - [W669: Times are 27 s off in a zone that counts leap seconds](w669-leap-second-zones-shift-times.md)
 - [W673: After a recovery, a retried key moves another customer's money](w673-a-retry-after-a-recovery-pays-a-stranger.md)
@@ -178,6 +162,20 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W707: An audit that resumes passes a store unread](w707-a-resumed-audit-passes-a-store-unread.md)
 - [W708: An upgrade fills no store on a vault host that was added](w708-an-added-vault-hosts-store-is-not-filled.md)
 - [W710: A witness confirms votes into its mount point](w710-a-witness-confirms-into-its-mount-point.md)
+- [W730: Intact segments are lost with their page](w730-intact-segments-are-lost-with-their-page.md)
+- [W731: A segment whose parts all survive does not heal](w731-a-segment-whose-parts-all-survive-does-not-heal.md)
+- [W732: One lost chunk hides its whole segment](w732-one-lost-chunk-hides-its-segment.md)
+- [W733: A flipped size is copied into an index](w733-a-flipped-size-is-copied-into-an-index.md)
+- [W742: In a quiet cluster, expired holds keep their money](w742-expired-holds-keep-their-money.md)
+- [W820: A true proof of a fork is wiped if its host already keeps one](w820-a-second-proof-is-wiped.md)
+- [W821: A warden's old state takes the seated disk for an earlier one](w821-an-old-state-takes-a-seated-disk-for-an-earlier-one.md)
+- [W840: `recover` passes over checkpoints that the stores have](w840-recover-passes-over-later-stored-checkpoints.md)
+- [W841: An empty trusted store founds a blank ledger](w841-an-empty-trusted-store-founds-a-blank-ledger.md)
+- [W860: `pay-file` pays a row twice beside one with the wrong member](w860-pay-file-pays-a-row-twice-beside-a-wrong-member.md)
+- [W861: `pay-file` drops the cents after a decimal comma](w861-pay-file-drops-cents-after-a-decimal-comma.md)
+- [W864: An emptied audit state passes for none](w864-an-emptied-audit-state-passes-for-none.md)
+- [W865: After `recover --into`, a repeated `transfer` pays twice](w865-recover-into-forgets-untold-transfers.md)
+- [W866: The TypeScript client drops a field that is NaN, and pays](w866-typescript-drops-a-number-that-is-nan.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
@@ -251,6 +249,8 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S430: An admission reads the whole journal](s430-an-admission-reads-the-whole-journal.md)
 - [S461: A stolen warden's key uses up the connections to an honest seat](s461-a-stolen-warden-uses-up-a-links-dials.md)
 - [S462: A door tells every member of a flooder's wait](s462-a-door-tells-all-of-a-flooders-wait.md)
+- [S881: After an overload, statements keep the vaults overloaded](s881-look-ups-collapse-after-an-overload.md)
+- [S883: Slow syncs and packet loss stopped release 0.1.0](s883-slow-disks-and-lossy-links-rerun.md)
 
 ## Rebuilds that stop
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
@@ -309,6 +309,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R179: A vault that starts before its checker is killed](r179-a-vault-starts-before-its-checker.md)
 - [R280: A new vault calls history complete although files have vanished](r280-a-new-vault-believes-the-indexes.md)
 - [R281: The window of vulnerability ignores a refill on another host](r281-the-window-ignores-a-refill.md)
+- [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
 - [R291: A witness writes to files that have been removed](r291-a-witness-writes-to-removed-files.md)
 - [R360: A large first disk is never screened](r360-a-large-first-disk-is-never-screened.md)
 - [R413: An idle cluster on the shorter side of a fork is not rebuilt](r413-an-idle-fork-stops-rebuilds.md)
@@ -326,7 +327,15 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R688: A witness keeps a wrong time after its clock is mended](r688-a-witness-keeps-a-wrong-time.md)
 - [R689: Any dead host ends the alarm for unreached witnesses](r689-any-dead-host-hides-unreached-witnesses.md)
 - [R690: A disk that stalls for seconds causes a rebuild, or fails `keelhold rebuild`](r690-a-slow-disk-at-the-start-or-at-a-rebuild.md)
+- [R715: A lost segment pins the safe mark](r715-a-lost-segment-pins-the-safe-mark.md)
+- [R721: One true disk is not enough if the others are far behind](r721-one-true-disk-far-ahead.md)
+- [R734: A scrub that lags skips segments in silence](r734-a-lagging-scrub-skips-segments.md)
+- [R736: A bay that is a file system of its own is never used, or never wiped](r736-lost-found-in-a-bay.md)
 - [R780: After one failure, a door is rebuilt on its own host](r780-a-door-is-rebuilt-on-its-own-host.md)
+- [R802: A late host stops a restored warden, or sets it back again](r802-a-late-host-sets-a-restored-warden-back.md)
+- [R882: A new warden is given the founding keys of hosts that were replaced](r882-a-new-warden-has-founding-keys.md)
+- [R901: With a short period, a busy store takes checkpoints only by chance](r901-a-short-period-stores-no-checkpoint.md)
+- [R903: A restored seat's doors are shut out](r903-a-restored-seats-doors-are-shut-out.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
@@ -368,7 +377,18 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G671: In a stall, callers that have hung up keep every place](g671-callers-that-hung-up-keep-every-place.md)
 - [G672: A renewed certificate that was unreadable for a moment is never loaded](g672-a-certificate-is-never-loaded.md)
 - [G675: `events --follow` runs on after its gateway is revoked](g675-a-revoked-follower-never-ends.md)
+- [G686: Replacing witnesses' dead hosts does not end the stall](g686-replacing-dead-witnesses-does-not-end-the-stall.md)
+- [G711: A final copy is lost without a crash, and the cluster stays stopped](g711-a-final-copy-is-lost-without-a-crash.md)
+- [G712: Readable ids beside lost ones stop a gateway](g712-readable-ids-beside-lost-ones-stop-a-gateway.md)
 - [G713: A restored ledger passes for an upgraded one](g713-a-restored-ledger-passes-for-an-upgraded-one.md)
+- [G735: A statement chokes a slow link](g735-a-statement-chokes-a-slow-link.md)
+- [G744: One hashed key in 64 never gets a verdict](g744-a-hashed-key-never-gets-a-verdict.md)
+- [G749: In a busy book, a repeated `transfer` never gets its verdict](g749-a-repeat-in-a-busy-book-never-gets-its-verdict.md)
+- [G862: An idle gateway calls itself healthy while all payments are refused](g862-an-idle-gateway-calls-itself-healthy.md)
+- [G863: An outbox that SQLite's own tools rewrote is called damaged](g863-a-vacuumed-outbox-is-called-damaged.md)
+- [G867: A refused upgrade leaves no way on](g867-a-refused-upgrade-leaves-no-way-on.md)
+- [G868: `upgrade` cannot fill a bucket](g868-upgrade-cannot-fill-a-bucket.md)
+- [G902: Gateways that share a key evict each other](g902-gateways-that-share-a-key-evict-each-other.md)
 
 ## Faults in tests and guides
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
@@ -379,6 +399,9 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T700: A test starts a warden while the killed one still holds its lock](t700-a-killed-warden-still-holds-its-lock.md)
 - [T701: The two-faced attack never begins after a change of leader](t701-the-two-faced-attack-never-begins.md)
 - [T709: A test of the pace and a fuzzer fail by chance](t709-two-tests-fail-by-chance.md)
+- [T714: The test of history's size fails on an overloaded machine](t714-the-test-of-historys-size-needs-a-fast-machine.md)
 - [T747: `provision` fails on a host that has the documented files](t747-provision-fails-with-the-documented-files.md)
 - [T781: The rebuild watch compares a process with its successor's successor](t781-the-rebuild-watch-compares-strangers.md)
 - [T782: The drill finds no object in a bucket](t782-the-drill-finds-no-object-in-a-bucket.md)
+- [T822: The simulator's checker does not take a stop order for a revocation](t822-a-stop-is-not-taken-for-a-revocation.md)
+- [T900: A count of a vault's links includes other seats' successors](t900-a-count-of-links-includes-successors.md)
