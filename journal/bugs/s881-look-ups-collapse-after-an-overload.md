@@ -15,7 +15,8 @@ A statement from a backlog fared worst: it needs a second look-up, for the journ
 
 **Rejected.** Longer deadlines only move the point of collapse. Fewer retries at the gateway would help, but a replica cannot rely on its callers.
 
-**Measured,** one run each, on a busy machine: after the payments had cleared, 330 statements were answered in a second, and all rows within 70 s of the surge's end.
+**Measured** in three runs with the fix, on a busy machine. Every row was answered, about 70, 70 and 95 s after the surge's end, and in the first run statements cleared at 330 a second.
+The load generator had one shared core and ran up to 41 s late, so those times say little. Without the fix, each of three such runs left 1,300 to 4,800 rows unanswered.
 
 **Cost.** While a silent vault makes searches for unknown ids slow, a member that sends those can keep the window small. Every member still gets its share of it.
 
