@@ -30,7 +30,8 @@ class BusyMachines : public Scenario {
     constexpr GatewayId gateway = 1;
     const std::vector<LedgerRead> reads{ReadBalance{1}};
     const Time end = stage().now() + lease() + 2s;
-    for (Time next_read; stage().now() < end; stage().run_for(5ms)) {
+    // In longer steps, a successor could install its checkpoint before it is slowed down.
+    for (Time next_read; stage().now() < end; stage().run_for(250us)) {
       slow_down_successors();
       if (std::ranges::count(machines(rebuilt).warden()->status().alarms, "lease_ended", &Alarm::name) > 0)
         return true;
