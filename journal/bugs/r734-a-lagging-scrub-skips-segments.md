@@ -9,6 +9,8 @@
 **Fix.** The scrub never jumps. It follows the clock's place, at twice the rate while it is behind. It waits at a segment that is out of the cover, unless the store is known to lack it.
 A vault reports its place, and the warden gives that to the successor, also after a crash.
 
+Our first version went upwards, and so chased the end of a journal that grew faster. A test of buckets on starved cores then waited in vain for a repair. A pass now goes from the newest segment down.
+
 A list of skipped ranges was rejected, since a scrub that is always too slow would never get to it. So was a cursor with no clock: a hostile vault could then set it back in each seat that it visits, and nothing would make up for that.
 
 **Cost.** A pass that cannot keep the rate takes longer. A warden that restarts knows only where its last vault began, so up to a period's scrubbing is done twice.

@@ -204,9 +204,10 @@ Time StoreProver::scrub() {
   const bool is_in_this_pass = next_slot_ <= present + 1 && next_slot_ + slots >= present;
   const std::pair pass(length, slots);
   if (std::exchange(pass_, pass) != pass || !is_in_this_pass)
-    next_slot_ = present - (present - last_scrubbed_.value_or(present)) % slots;
+    next_slot_ = present - (present - ~last_scrubbed_.value_or(~present)) % slots;
   while (next_slot_ <= present && scrubbing_.size() < max_scrubs) {
-    const SegmentNumber number = next_slot_ % slots;
+    // The newest first, or a scrub that is slower than the journal grows would never end its pass.
+    const SegmentNumber number = ~next_slot_ % slots;
     const auto segment = target(ObjectKind::segment, {0, number});
     // All that is below an index leaves the cover for a moment when damage is found there.
     if (!segment && number < sealed && !filler_.is_lacking(number)) return never;

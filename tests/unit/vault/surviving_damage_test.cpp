@@ -198,5 +198,20 @@ TEST_F(LaggingScrub, IsTakenUpByEachSuccessorWhereItWas) {
   expect_whole(stores[0], {0, count});
 }
 
+TEST_F(LaggingScrub, ComesRoundThoughTheJournalGrowsFaster) {
+  start_vaults();
+  grow_to_segments(20);
+  for (Seat seat = 0; seat < seats; ++seat) ASSERT_TRUE(vault_fills(seat));
+  scheduler.run_for(1s);
+  for (const SegmentNumber number : {0, 4}) damage(stores[0], number, 0);
+  // One segment a second, or two to catch up.
+  start_vault(0, {.scrub_bytes_per_second = 64 * kib, .scrub_from = 2});
+  for (int second = 0; second < 100 && vaults[0]->vault.report().repaired < 2; ++second) {
+    grow_to_segments(sealed() + 3);
+    scheduler.run_for(1s);
+  }
+  expect_whole(stores[0], {0, 20});
+}
+
 }  // namespace
 }  // namespace keelhold::history_test
