@@ -158,6 +158,10 @@ OperatorResult ClearingLedger::execute(const ClerkCommand& command) {
 void ClearingLedger::skip_lost_numbers(Time time, Time date) {
   writer_.stamp(time, seed_);
   writer_.write_recovery(date);
+  skip_lost_ids(date);
+}
+
+void ClearingLedger::skip_lost_ids(Time date) {
   for (BookId book = 0; book < state().books().size(); ++book) skip_lost_ids_of(book, date);
 }
 

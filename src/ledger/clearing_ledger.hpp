@@ -37,6 +37,8 @@ class ClearingLedger {
   // For `recover`, which may have lost numbers that callers were told: see numbering.hpp. The entries get
   // `time`, which is no earlier than the last one's.
   void skip_lost_numbers(Time time, Time date);
+  // The part of that which voids ids, in every book.
+  void skip_lost_ids(Time date);
 
   // See EntryWriter.
   Bytes take_entries(Bytes spare = {}) { return writer_.take_entries(std::move(spare)); }

@@ -89,10 +89,11 @@ Change HistoryWorld::call(GatewayId gateway, std::vector<CallOperation> operatio
 Change HistoryWorld::next_change(u64 room) {
   fakes::Random& random = scheduler.random();
   const Opening& opening = cluster.genesis().opening;
-  if (room > opening.gateways && random.percent(3)) {
+  if (room >= opening.gateways && random.percent(3)) {
     // It voids so many ids of each book.
     return [count = Duration(random.between(1, 5))](ClearingLedger& clearing) {
-      clearing.skip_lost_numbers(Time(count), Time(count));
+      clearing.begin_block({}, {}, {});
+      clearing.skip_lost_ids(Time(count));
     };
   }
   const auto gateway = static_cast<GatewayId>(random.below(opening.gateways));
