@@ -287,9 +287,10 @@ void VaultKeeper::observe() {
   if (processes().front()->place.host == state_.vault.last_host)
     is_filled_ = serving.front()->missing == 0 && (is_filled_ || census == Census::complete);
   last_in_service_ = runtime_.now();
+  const bool has_repaired_all = census == Census::complete && serving.front()->repaired > 0;
   // A successor needs a moment to find again what its predecessor knew.
   const bool is_new = runtime_.now() < health_.started + time_to_recover && serving.front()->lost.empty() &&
-                      last_report_ && !last_report_->lost.empty();
+                      last_report_ && !last_report_->lost.empty() && !has_repaired_all;
   if (!is_new && serving.front()->repaired > (last_report_ ? last_report_->repaired : 0))
     repair_shown_until_ = runtime_.now() + time_to_recover;
   if (!is_new) last_report_ = *serving.front();
