@@ -52,8 +52,10 @@ Expected<Receipt> fetch_as_clerk(const FetchOptions& options) {
   KEELHOLD_TRY(cluster);
   const auto key = load_clerk_key(*cluster, ClusterDirectory(options.directory), options.clerk_keys);
   KEELHOLD_TRY(key);
+  const std::optional<u64> index = cluster->positions().index_of(*options.position);
+  if (!index) return failure("no entry has position {}, which a recovery has skipped", *options.position);
   SocketShell shell;
-  return DoorSource(*cluster, shell, *key, {}, options.timeout()).receipt(*options.position);
+  return DoorSource(*cluster, shell, *key, {}, options.timeout()).receipt(*index);
 }
 
 Expected<> fetch(const FetchOptions& options, Output& output) {

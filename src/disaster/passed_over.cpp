@@ -96,16 +96,16 @@ bool ChosenDisks::contradict(const Remains& other) const {
          std::ranges::any_of(std::views::keys(other.checkpoints), is_rival_checkpoint);
 }
 
-// A stored checkpoint has the entries that are in no segment yet. A store that cannot be read may have one.
+// A stored checkpoint has the entries that are in no segment yet.
 bool ChosenDisks::lack_checkpoint_of(const Remains& other) const {
   const auto theirs = stored_sizes(cluster_, other, trail_);
-  if (!theirs || theirs->empty()) return !theirs;
+  if (theirs.empty()) return false;
   u64 reached = trail_.state ? trail_.state->ledger().journal().size() : cluster_.first_entries();
   for (const auto& [range, disk] : remains_.segments)
     reached = std::max(reached, range.end * cluster_.segment_entries());
-  const auto chosen = stored_sizes(cluster_, remains_, trail_).value_or(std::map<Seat, u64>());
-  for (const u64 size : std::views::values(chosen)) reached = std::max(reached, size);
-  return std::ranges::max(std::views::values(*theirs)) > reached;
+  for (const auto& [seat, size] : stored_sizes(cluster_, remains_, trail_))
+    reached = std::max(reached, size.value_or(0));
+  return std::ranges::any_of(theirs, [&](const auto& one) { return !one.second || *one.second > reached; });
 }
 
 bool ChosenDisks::lack_segment(Seat seat, SegmentNumber number, const SurvivingDisk& other) {

@@ -282,14 +282,14 @@ class Salvager {
   // As with later segments, what f + 1 stores have is not given up unasked.
   Expected<> check_stored_checkpoints() const {
     auto ahead = stored_sizes(cluster_, remains_, trail_);
-    KEELHOLD_TRY(ahead);
-    std::erase_if(*ahead, [&](const auto& one) { return one.second <= reenactment_.size(); });
-    if (ahead->size() < cluster_.weak_quorum()) return {};
-    const auto [seat, size] = *std::ranges::max_element(*ahead, {}, [](const auto& one) { return one.second; });
+    std::erase_if(ahead, [&](const auto& one) { return one.second && *one.second <= reenactment_.size(); });
+    if (ahead.size() < cluster_.weak_quorum()) return {};
+    for (const auto& one : ahead) KEELHOLD_TRY(one.second);
+    const auto [seat, size] = *std::ranges::max_element(ahead, {}, [](const auto& one) { return *one.second; });
     return failure(
         "this would recover {} entries, and the stores of seats {{{}}} have later checkpoints, seat {} with {}: name "
         "no replica's disk and trust one of those seats, or leave them out with --ignore-seat",
-        reenactment_.size(), fmt::join(std::views::keys(*ahead), ", "), seat, size);
+        reenactment_.size(), fmt::join(std::views::keys(ahead), ", "), seat, *size);
   }
 
   // The logs may have led into it.

@@ -18,7 +18,8 @@ struct StoredState {
 Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat,
                                           Height min_height = {});
 // How many entries that state has, for each seat whose stores have one from after the trail's.
-Expected<std::map<Seat, u64>> stored_sizes(const Cluster& cluster, const Remains& remains,
+// A store that cannot be read may have one.
+std::map<Seat, Expected<u64>> stored_sizes(const Cluster& cluster, const Remains& remains,
                                            const Trail& trail);
 
 bool has_stored_checkpoint(const Remains& remains);

@@ -1,6 +1,7 @@
 #include "disaster/stragglers.hpp"
 
 #include "consensus/cut.hpp"
+#include "disaster/unconfirmed.hpp"
 
 namespace keelhold {
 namespace {
@@ -36,6 +37,7 @@ Stragglers::Stragglers(const Cluster& cluster, const Remains& remains, const std
 void Stragglers::add(const GatewayCommand& command) {
   CommandBody body;
   if (!read_body(command, body)) return;
+  std::erase_if(body.calls, is_probe);
   for (Call& call : body.calls) {
     call.read_to = 0;  // a retry may differ in that alone
     calls_[{call.book, call.key}].push_back({command.gateway, command.key, call});

@@ -61,6 +61,7 @@ bool Unconfirmed::has_unsafe_call(const Request& request) {
   const auto* gateways = std::get_if<GatewayRequest>(&request);
   CommandBody body;
   if (!accepted_.first || gateways == nullptr || !read_body(gateways->command, body)) return false;
+  std::erase_if(body.calls, is_probe);
   for (const Call& call : body.calls) {
     FirstUse& first =
         keys_.try_emplace({call.book, call.key}, FirstUse{++calls_, call.read_to}).first->second;

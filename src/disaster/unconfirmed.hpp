@@ -7,9 +7,15 @@
 
 #include <map>
 
+#include "protocol/call.hpp"
 #include "protocol/ordering_messages.hpp"
 
 namespace keelhold {
+
+// As a gateway's health check sends. No book has that id, so it gets no verdict in any ledger.
+inline bool is_probe(const Call& call) {
+  return call.read_to == ~TransferId{0};
+}
 
 class Unconfirmed {
  public:

@@ -6,7 +6,7 @@ import shutil
 import pytest
 from keelhold import Gateway, Hold, Payment, ProblemError, verify_receipt
 
-from harness import PATIENCE_S
+from harness import PATIENCE_S, keelhold
 from test_kept_stores_are_used_again import SEGMENT, lose_every_replica, pay
 
 
@@ -17,6 +17,7 @@ def test_no_number_is_given_out_twice_and_every_view_has_the_same_positions(new_
     cluster.down()
     backup = shutil.copytree(cluster.dir, cluster.home / "backup", symlinks=True)
     lost = []
+    fetch = "receipt", "fetch", "--dir", cluster.dir, "--position"
     for restores in range(4):
         if restores > 0:
             shutil.rmtree(cluster.dir)
@@ -34,6 +35,7 @@ def test_no_number_is_given_out_twice_and_every_view_has_the_same_positions(new_
             assert payee.capture(f"capture-{old_account}", old_hold.position).reason == "no_open_hold"
             with pytest.raises(ProblemError):
                 payee.entry(old_hold.position)
+            assert "skipped" in keelhold(*fetch, old_hold.position, check=False).stderr
         lost.append((hold, opened.account))
 
         paid = payee.capture("capture", hold.position)
@@ -43,6 +45,7 @@ def test_no_number_is_given_out_twice_and_every_view_has_the_same_positions(new_
         genesis = (cluster.dir / "genesis").read_bytes()
         views = [payee.capture("capture", hold.position), payee.look_up(paid.id), payer.entry(paid.position),
                  verify_receipt(genesis, payee.receipt(paid.id)), verify_receipt(genesis, payer.entry_receipt(paid.position))]
+        views.append(verify_receipt(genesis, keelhold(*fetch, paid.position).stdout.strip()))
         assert {view.position for view in views} == {paid.position}
         assert payee.return_payment("return-kept", 0, 1, "MD06").amount == 1
         export = cluster.home / "export.csv"

@@ -44,6 +44,11 @@ TEST_F(Salvages, StoredCheckpointsThatAreAheadOfTheOnlyLogAreNotPassedOver) {
   const auto refused = salvage_from(disks, 3);
   ASSERT_FALSE(refused);
   EXPECT_THAT(refused.error().message, HasSubstr("seats {0, 1} have later checkpoints"));
+  contents[1].fail_reads([](ByteView /*bytes*/) { return true; });
+  EXPECT_FALSE(salvage_from(disks, 3)) << "a store that cannot be read may be the second";
+  disks.erase(disks.end() - 2);
+  EXPECT_TRUE(salvage_from(disks, 3)) << "but alone it stops nothing";
+  contents[1].repair();
   ASSERT_TRUE(salvage_from(stores, 0));
   EXPECT_GT(kept_entries().size(), behind + 30);
 }

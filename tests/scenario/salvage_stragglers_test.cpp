@@ -40,6 +40,16 @@ TEST_F(Salvages, TransfersThatTheOnlySurvivorHeldOutsideAnyBlockAreListedAndNotP
   for (const GatewayRequest& request : requests) expect_paid_once(salvaged, request, 1006);
 }
 
+TEST_F(Salvages, AHealthCheckIsNotListedAsLeftOut) {
+  begin();
+  drop([](Seat, Seat to, const PeerMessage& message) { return to == 3 && !is<SharedBatch>(message); });
+  ASSERT_EQ(settle_at_seat_0(call(0, CancelKey{}, ~TransferId{0})), "behind");
+  ASSERT_EQ(settle_at_seat_0(order(1, 1)), "ok");
+  stage().run_for(50ms);
+  cut_all_power();
+  EXPECT_EQ(salvage_from(disks_of({3}), 3).value().left_out.calls.size(), 1U);
+}
+
 // A caller cancels key 2, and pays by key 1. Only the cancellation kept key 2 unpaid.
 class SalvagedCancellations : public Salvages {
  protected:
