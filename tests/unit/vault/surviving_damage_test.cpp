@@ -1,5 +1,6 @@
 // Damage that leaves all that is needed intact somewhere.
 
+#include "fakes/known_bug.hpp"
 #include "unit/vault/history_world.hpp"
 
 namespace keelhold::history_test {
@@ -136,6 +137,24 @@ TEST_P(SurvivingDamage, ASegmentHealsThoughItsHeaderIsGoneEverywhere) {
     stores[seat].put(file, bytes);
   }
   restart_and_scrub();
+  expect_repair();
+}
+
+TEST_P(SurvivingDamage, ChunksBehindAHoleInTheirHeaderAreUsed) {
+  for (Seat seat = 0; seat < damaged_seats(); ++seat) {
+    const std::string file = fakes::segment_file(stores[seat], 2).value();
+    const u64 start = fakes::chunk_extent(shape, stores[seat], file, seat == 0 ? 1 : 2).value().offset;
+    Bytes bytes = *stores[seat].peek(file);
+    if (seat == 0) {
+      std::fill_n(bytes.begin(), start + 5, 0);
+    } else {
+      bytes.resize(start);
+    }
+    stores[seat].put(file, bytes);
+  }
+  restart_and_scrub();
+  std::optional<KnownBug> known_bug;
+  if (!spares_a_seat()) known_bug.emplace("W907");
   expect_repair();
 }
 
