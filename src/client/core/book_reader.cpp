@@ -65,7 +65,9 @@ void BookReader::read_back(TransferId floor) {
     const TransferId last = from;
     from -= page_size(std::min(window, last - floor));
     fetch(from, last, [this, last, back = back_](Runs runs) {
-      if (back != back_ || back->begin != cache_.begin()) return;
+      if (back != back_) return;
+      // The stretch ends with the first page that it discards, even if the cache's beginning comes back.
+      if (back->begin != cache_.begin()) return back_.reset();
       auto& arrived = back->arrived;
       arrived.emplace(last, std::move(runs));
       while (!arrived.empty() && arrived.begin()->first >= cache_.begin()) {
