@@ -50,7 +50,8 @@ Problem problem_of(ReadError error, std::string_view trouble) {
     case ReadError::busy:
       return {problems::unavailable, fmt::format("Too many reads are waiting ({}).", trouble)};
     case ReadError::not_admitted:
-      return {problems::forbidden, "The cluster does not admit this gateway's key: ask its operators."};
+      // Another gateway may still be admitted, so this one must not refuse the request for good.
+      return {problems::unavailable, "The cluster does not admit this gateway's key: ask its operators."};
     case ReadError::wrong_book:
       return {
           problems::wrong_gateway,

@@ -78,12 +78,8 @@ void Books::open(BookId id, Time deadline, std::function<void(const OrProblem<co
 void Books::read_book(BookId id, Time deadline, std::function<void(const OrProblem<BookReading>&)> done) {
   gateway_.read({ReadBook{id}}, deadline,
                 [this, id, done = std::move(done)](const ReadReply<Readings>& readings) {
-                  if (!readings) {
-                    // Another gateway may still be admitted, so this one must not refuse the request for
-                    // good.
-                    const ReadError error = readings.error();
-                    return done(problem(problems::unavailable, problem_of(error, gateway_.trouble()).detail));
-                  }
+                  if (!readings)
+                    return done(tl::unexpected(problem_of(readings.error(), gateway_.trouble())));
                   admissions_ = std::max(admissions_, readings->admissions);
                   const auto* book = std::get_if<BookReading>(&readings->reads.front());
                   if (book == nullptr) return done(tl::unexpected(problem_of(ReadError::wrong_book, {})));

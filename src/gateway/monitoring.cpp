@@ -65,14 +65,11 @@ void check_payments(const Exchange& exchange, Position position) {
 
 void get_health(const HttpRequest& /*request*/, Exchange exchange) {
   const Backend& backend = exchange.backend;
-  backend.gateway.read(
-      {ReadMember{}}, exchange.deadline, [&backend, exchange](const ReadReply<Readings>& readings) {
-        if (!readings) {
-          return exchange.respond(refusal(
-              {problems::unavailable, problem_of(readings.error(), backend.gateway.trouble()).detail}));
-        }
-        check_payments(exchange, readings->position);
-      });
+  backend.gateway.read({ReadMember{}}, exchange.deadline,
+                       [&backend, exchange](const ReadReply<Readings>& readings) {
+                         if (!readings) return exchange.respond(backend.failed(readings.error()));
+                         check_payments(exchange, readings->position);
+                       });
 }
 
 void get_metrics(const HttpRequest& /*request*/, Exchange exchange) {
