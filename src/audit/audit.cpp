@@ -10,7 +10,7 @@ namespace keelhold {
 namespace {
 
 // Change it with what is saved.
-constexpr std::string_view progress_domain = "keelhold/audit-progress/2";
+constexpr std::string_view progress_domain = "keelhold/audit-progress/3";
 // How many live balances may be waiting for the replay to reach their positions.
 constexpr u64 accounts_per_round = 256 * 1024;
 constexpr std::size_t lookahead = 8;
@@ -26,28 +26,31 @@ class Auditor {
 
   const replay::State& state() const { return replay_.state(); }
 
-  Bytes save() const {
+  Bytes save(const NetPositions* nets) const {
     Bytes saved = encode(cluster_.ledger_id());
     append_encoded(saved, slice_roots_);
     append_encoded(saved, open_slice_);
+    append_encoded(saved, nets != nullptr ? nets->remainder() : NetPositions::Remainder{replay_.position()});
     replay_.save(saved);
     append_encoded(saved, digest_of_encoding(progress_domain, saved));
     return saved;
   }
 
-  Expected<> resume(ByteView saved) {
+  Expected<> resume(ByteView saved, NetPositions* nets) {
     const ByteView contents = saved.first(saved.size() - std::min(saved.size(), sizeof(Digest)));
     codec::Reader reader(contents);
     Digest ledger{};
+    NetPositions::Remainder remainder;
     const bool is_intact =
         std::ranges::equal(digest_of_encoding(progress_domain, contents), saved.subspan(contents.size())) &&
-        reader.read(ledger) && reader.read(slice_roots_) && reader.read(open_slice_);
+        reader.read(ledger) && reader.read(slice_roots_) && reader.read(open_slice_) && reader.read(remainder);
     auto restored = is_intact ? Replay::restore(reader) : std::nullopt;
     if (!restored) return failure("the saved state is damaged, or is not that of an audit by this release");
     if (ledger != cluster_.ledger_id()) return failure("the saved state is that of another ledger");
     replay_ = std::move(*restored);
     resumed_at_ = replay_.position();
     resumed_after_ = replay_.state().time;
+    if (nets != nullptr) nets->resume(remainder, resumed_at_);
     other_cause_ =
         fmt::format(", or a recovery has lost some of the {} entries that were audited before", resumed_at_);
     return {};
@@ -81,11 +84,11 @@ class Auditor {
   // The replay stands still while a round of balances is read, so no read is ever behind it.
   Expected<AuditReport> run() {
     KEELHOLD_TRY(catch_up());
-    for (u64 first = 0; first < replay_.state().accounts.size();) {
-      const u64 end = std::min<u64>(first + accounts_per_round, replay_.state().accounts.size());
-      KEELHOLD_TRY(read_live(first, end));
+    // Later accounts are the next audit's: every round may find more.
+    const u64 accounts = replay_.state().accounts.size();
+    for (u64 first = 0; first < accounts; first += accounts_per_round) {
+      KEELHOLD_TRY(read_live(first, std::min(first + accounts_per_round, accounts)));
       KEELHOLD_TRY(catch_up());
-      first = end;
     }
     if (replay_.entries() < cluster_.first_entries())
       return failure("the journal lacks some of the {} entries that the genesis file gives it",
@@ -95,7 +98,7 @@ class Auditor {
     if (state.positions != cluster_.positions())
       return failure("the journal's positions do not leap as the genesis file says");
     AuditReport report{
-        header_,     state.totals,   state.money,        state.accounts.size(),   compared_,
+        header_,     state.totals,   state.money,        accounts, compared_,
         resumed_at_, resumed_after_, state.keys.repeats, state.keys.first_repeat, state.open_window};
     // The replay lists members only from the first entry of format 3 on.
     for (MemberId id = 0; id < std::min<u64>(state.opening_institutions, limits::members); ++id)
@@ -254,7 +257,7 @@ Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const E
       cluster, source, observer,
       Replay(resumes ? Opening{} : cluster.genesis().opening, cluster.remembered_calls(), options.key_span));
   if (resumes) {
-    KEELHOLD_TRY(auditor.resume(*options.progress));
+    KEELHOLD_TRY(auditor.resume(*options.progress, options.nets));
     if (options.on_resume) KEELHOLD_TRY(options.on_resume(auditor.state()));
   } else if (options.copy != nullptr) {
     KEELHOLD_TRY(auditor.replay_copy(*options.copy));
@@ -262,7 +265,7 @@ Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const E
   auto report = auditor.run();
   if (report && options.progress != nullptr) {
     *options.progress = Bytes();  // it is as large as the accounts
-    *options.progress = auditor.save();
+    *options.progress = auditor.save(options.nets);
   }
   return report;
 }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <istream>
 
+#include "audit/net_positions.hpp"
 #include "audit/replay.hpp"
 #include "audit/slices.hpp"
 
@@ -42,7 +43,7 @@ struct AuditReport {
   BlockHeader header;  // the last one that the journal was held to
   ReplayTotals totals;
   Amount money = 0;
-  u64 accounts = 0;
+  u64 accounts = 0;                  // when the audit began
   u64 accounts_compared = 0;         // the rest belong to institutions for which the source has no key
   Position resumed_at = 0;           // the entries below this were checked by earlier audits
   Time resumed_after = Time::min();  // the time of the last of those
@@ -67,6 +68,8 @@ struct AuditOptions {
   Bytes* progress = nullptr;
   // Sees the state from which the audit resumes, before any entry, and may refuse it.
   std::function<Expected<>(const replay::State&)> on_resume;
+  // What the observer sums up. `progress` carries the sums beyond its range to the next audit.
+  NetPositions* nets = nullptr;
 };
 
 // Fails at the first thing that is wrong. Its memory follows the number of accounts, not of entries.

@@ -1,5 +1,7 @@
 #include "audit/net_positions.hpp"
 
+#include <bit>
+
 namespace keelhold {
 namespace {
 
@@ -30,6 +32,28 @@ bool is_closed(const JournalRange& range, const BlockHeader& header, const Numbe
   const auto* end = std::get_if<Position>(&range.to);
   return end != nullptr && *end <= positions.number_of(header.journal_size) &&
          std::holds_alternative<Position>(range.from);
+}
+
+NetPositions::Remainder NetPositions::remainder() const {
+  Remainder remainder{end_};
+  if (!has_ended_) return remainder;
+  for (const auto& [institution, all] : flows_to_date_) {
+    const Flows told = flows_.contains(institution) ? flows_.at(institution) : Flows{};
+    const Flows left{all.paid - told.paid, all.received - told.received, all.within - told.within,
+                     all.funded - told.funded};
+    if (left != Flows{})
+      remainder.rows.push_back({institution, std::bit_cast<decltype(Remainder::Row::flows)>(left)});
+  }
+  return remainder;
+}
+
+void NetPositions::resume(const Remainder& earlier, Position next) {
+  has_begun_ = true;
+  first_ = end_ = next;
+  const auto* from = std::get_if<Position>(&range_.from);
+  if (from == nullptr || *from > earlier.first) return;
+  first_ = earlier.first;
+  for (const Remainder::Row& row : earlier.rows) flows_[row.institution] = std::bit_cast<Flows>(row.flows);
 }
 
 void NetPositions::add(Position position, const Entry& entry) {

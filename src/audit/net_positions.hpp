@@ -34,11 +34,28 @@ class NetPositions {
     Sum funded = 0;  // by the operators, less what they took out
 
     Sum net() const { return received - paid; }
+    bool operator==(const Flows&) const = default;
   };
 
   explicit NetPositions(JournalRange range) : range_(range) {}
 
-  // Consecutive entries, as the replay returns them. The range starts no earlier than the first.
+  // The sums of the entries beyond the range, as they are saved.
+  struct Remainder {
+    struct Row {
+      InstitutionId institution = 0;
+      std::array<u8, sizeof(Flows)> flows{};
+    };
+
+    Position first = 0;
+    std::vector<Row> rows;
+  };
+  Remainder remainder() const;
+  // Before any entry, of which the first will be at `next`. The range includes an earlier one's remainder,
+  // unless it starts at a date or a later position.
+  void resume(const Remainder& earlier, Position next);
+
+  // Consecutive entries, as the replay returns them. The range starts no earlier than the first, or
+  // than the remainder.
   void add(Position position, const Entry& entry);
 
   // The range as positions, as far as the journal has come.

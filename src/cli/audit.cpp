@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <fmt/compile.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -14,6 +16,7 @@
 #include "ledger/preload.hpp"
 #include "os/clock.hpp"
 #include "os/cluster_files.hpp"
+#include "os/descriptor.hpp"
 #include "os/private_files.hpp"
 
 namespace keelhold::cli {
@@ -73,7 +76,14 @@ class Export {
 
   Expected<> close() {
     file_.close();
-    return check();
+    KEELHOLD_TRY(check());
+    // No later run repeats these rows once --state has moved, so a power cut must not take them.
+    if (!is_regular_file(path_)) return {};
+    for (const std::filesystem::path& path : {path_, canonical(path_).parent_path()}) {
+      const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+      if (!file || ::fsync(file.get()) != 0) return system_failure("cannot sync", path.native());
+    }
+    return {};
   }
 
  private:
@@ -132,9 +142,9 @@ Expected<JournalRange> parse_range(const Options& options) {
 }
 
 // The sums are strings, since they may pass 64 bits.
-void print(const NetPositions& positions, Position resumed_at, bool is_closed, Output& output) {
-  const Position first = std::max(positions.first(), resumed_at);
-  const Position end = std::max(positions.end(), resumed_at);
+void print(const NetPositions& positions, bool is_closed, Output& output) {
+  const Position first = positions.first();
+  const Position end = positions.end();
   auto rows = nlohmann::ordered_json::array();
   constexpr std::string_view columns = "  {:>11} {:>17} {:>17} {:>17} {:>17} {:>17}";
   output.say(
@@ -212,7 +222,7 @@ Expected<Bytes> load_progress(const std::filesystem::path& file) {
   return load_file(file, std::filesystem::file_size(file));
 }
 
-// The entries that earlier audits checked are not seen again, so they cannot be summed up.
+// The entries that earlier audits checked are not seen again, so they cannot be summed up anew.
 Expected<> check_is_new(const JournalRange& range, bool has_start, const AuditReport& report) {
   const auto is_old = [&](const JournalMark& mark) {
     const auto* time = std::get_if<Time>(&mark);
@@ -285,10 +295,12 @@ Expected<> run_audit(const Options& options, Output& output) {
       {.key_span = options.key_span,
        .copy = first_entries ? &first_entries : nullptr,
        .progress = options.state_file.empty() ? nullptr : &*progress,
-       .on_resume = [&](const replay::State& state) { return rows ? rows->resume(state) : Expected<>(); }});
+       .on_resume = [&](const replay::State& state) { return rows ? rows->resume(state) : Expected<>(); },
+       .nets = &positions});
   if (stored && !stored->outcome()) return in_context(options.store.string(), stored->outcome().error());
   KEELHOLD_TRY(report);
-  KEELHOLD_TRY(check_is_new(*range, !options.from.empty(), *report));
+  const bool has_own_start = !options.from.empty() && range->from != JournalMark(positions.first());
+  KEELHOLD_TRY(check_is_new(*range, has_own_start, *report));
   KEELHOLD_TRY(invented.outcome());
   KEELHOLD_TRY(check_exists(options.scope, *report));
   if (rows) KEELHOLD_TRY(rows->close());
@@ -322,7 +334,7 @@ Expected<> run_audit(const Options& options, Output& output) {
         "  TRIAL     the first {} entries are invented, as the genesis file says: no gateway signed them",
         cluster->invented_entries());
   }
-  print(positions, report->resumed_at, is_closed(*range, report->header, cluster->positions()), output);
+  print(positions, is_closed(*range, report->header, cluster->positions()), output);
   return {};
 }
 

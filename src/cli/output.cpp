@@ -79,6 +79,8 @@ int Output::finish(int status, std::string reason) {
   }
   // A network file system reports a failed write only when a descriptor is closed.
   if (const int copy = ::dup(STDOUT_FILENO); copy >= 0 && ::close(copy) != 0) note_loss("");
+  // The record that a report was delivered must not outlast the report. A pipe or a terminal has no sync.
+  if (on_delivered && ::fsync(STDOUT_FILENO) != 0 && errno != EINVAL) note_loss("");
   if (status == 0 && loss().cause) {
     status = exit_failed;
     reason = fmt::format("{}. The command did its work, and this was its report:{}", loss().cause->message,

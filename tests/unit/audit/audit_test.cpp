@@ -213,6 +213,52 @@ TEST(Audit, ComparesTheAccountsThatItHasKeysFor) {
   EXPECT_LT(cluster.run_audit().value().accounts_compared, all.accounts);
 }
 
+TEST(Audit, EndsWhileAccountsKeepBeingOpened) {
+  BusyCluster cluster;
+  cluster.quieten();
+  const u64 accounts = cluster.test.state().accounts().size();
+  int rounds = 0;
+  cluster.after_reads = [&](auto& /*readings*/) {
+    if (++rounds > 5) return;
+    for (const u64 had = cluster.test.state().accounts().size(); cluster.test.state().accounts().size() == had;)
+      cluster.traffic.step();
+  };
+  const AuditReport report = cluster.run_audit().value();
+  EXPECT_EQ(rounds, 1);
+  EXPECT_EQ(report.accounts, accounts);
+  EXPECT_EQ(report.accounts_compared, accounts);
+}
+
+TEST(Audit, SumsUpWhatTheLastRangeLeftOut) {
+  for (const bool by_date : {false, true}) {
+    BusyCluster cluster;
+    Bytes progress;
+    Position told = 0;
+    for (int day = 0; day < 4; ++day) {
+      const Position end = cluster.journal.size() - 200;
+      const JournalMark to = by_date ? JournalMark(cluster.test.entry_at(end).time) : JournalMark(end);
+      const auto sum_up = [&](Position from, Bytes* state) {
+        NetPositions nets({from, to});
+        cluster.options = {.progress = state, .nets = &nets};
+        EXPECT_TRUE(cluster.run_audit(
+            [&](Position position, const Entry& entry, ByteView /*bytes*/) { nets.add(position, entry); }));
+        return nets;
+      };
+      // Both must see one journal, since a later order to set the time can move a range of dates.
+      cluster.is_quiet = true;
+      const NetPositions resumed = sum_up(0, &progress);
+      const NetPositions afresh = sum_up(told, nullptr);
+      EXPECT_EQ(resumed.first(), told);
+      EXPECT_EQ(resumed.end(), afresh.end());
+      EXPECT_FALSE(afresh.flows().empty());
+      EXPECT_TRUE(resumed.flows() == afresh.flows());
+      told = resumed.end();
+      cluster.is_quiet = false;
+      cluster.work(800);
+    }
+  }
+}
+
 TEST(Audit, FailsWhicheverEntryDiffersFromTheAttestedJournal) {
   const u64 size = BusyCluster().journal.size();
   for (Position back = 1; back < size - 20; back += 53) {
