@@ -1,5 +1,7 @@
 #include "cluster/join.hpp"
 
+#include <map>
+
 #include "cluster/deploy.hpp"
 #include "cluster/provision.hpp"
 #include "cluster/upgraded_state.hpp"
@@ -70,29 +72,35 @@ Expected<ClusterPlan> store_signed_plan(const std::string& text, const ClusterDi
   return plan;
 }
 
-// The handout has the upgrade's images only if it has been upgraded itself. It may then have later ones.
-Expected<> join_upgraded(const Cluster& cluster, ClusterPlan plan, const std::set<Role>& roles,
-                         const ClusterDirectory& handout, const ClusterDirectory& upgrade,
-                         const ClusterDirectory& directory) {
-  const auto motion = load_signed_upgrade(cluster.id(), upgrade.upgrade_motion());
-  KEELHOLD_TRY(motion);
-  KEELHOLD_TRY(load_upgraded_state(std::get<Upgrade>(motion->matter).terms, upgrade));
-  const Approval approval = motion->approval();
-  const bool is_current =
-      list_in_force(cluster, handout.images()).value_or(ImageList{}).version >= approval.list.version;
-  KEELHOLD_TRY(
-      import_images(cluster, approval, roles, (is_current ? handout : upgrade).images(), directory.images()));
-  KEELHOLD_TRY(store_motion(*motion, directory.applied_upgrade()));
-  plan.format = stored_format;
-  return store_plan(plan, directory.plan());
-}
-
 // What this machine's keys make it.
 struct Duties {
   std::vector<fs::path> homes;
   std::vector<std::string> hosts;  // that get first disks
   std::set<Role> roles;
+  std::map<Seat, fs::path> first_replica_homes;
 };
+
+// The handout has the upgrade's images only if it has been upgraded itself. It may then have later ones.
+Expected<> join_upgraded(const Cluster& cluster, ClusterPlan plan, const Duties& duties,
+                         const ClusterDirectory& handout, const ClusterDirectory& upgrade,
+                         const ClusterDirectory& directory) {
+  const auto motion = load_signed_upgrade(cluster.id(), upgrade.upgrade_motion());
+  KEELHOLD_TRY(motion);
+  const auto state = load_upgraded_state(std::get<Upgrade>(motion->matter).terms, upgrade);
+  KEELHOLD_TRY(state);
+  // The seat may still wait for this host, which was lost before the upgrade. No witness gets a first copy:
+  // that would say that the replica has never voted.
+  for (const auto& [seat, home] : duties.first_replica_homes)
+    KEELHOLD_TRY(write_upgraded_disk(cluster, *motion, *state, seat, home));
+  const Approval approval = motion->approval();
+  const bool is_current =
+      list_in_force(cluster, handout.images()).value_or(ImageList{}).version >= approval.list.version;
+  KEELHOLD_TRY(
+      import_images(cluster, approval, duties.roles, (is_current ? handout : upgrade).images(), directory.images()));
+  KEELHOLD_TRY(store_motion(*motion, directory.applied_upgrade()));
+  plan.format = stored_format;
+  return store_plan(plan, directory.plan());
+}
 
 Expected<Duties> duties_of(const std::set<fs::path>& key_files, const Cluster& cluster,
                            const std::vector<WardenConfig>& seats, const ClusterDirectory& directory,
@@ -116,6 +124,7 @@ Expected<Duties> duties_of(const std::set<fs::path>& key_files, const Cluster& c
         is_named = true;
         if (is_founder) duties.hosts.push_back(host.name);
         duties.roles.insert(host.role);
+        if (index == seat.settings.first_replica_place().host) duties.first_replica_homes[number] = home;
       }
     }
     if (!is_named) {
@@ -156,7 +165,7 @@ Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<f
   const auto gateway_keys = load_gateway_keys(*cluster, handout);
   KEELHOLD_TRY(gateway_keys);
   KEELHOLD_TRY(store_file(directory.gateway_public_keys(), encode(*gateway_keys), Readers::everyone));
-  KEELHOLD_TRY(upgrade ? join_upgraded(*cluster, *plan, duties->roles, handout, *upgrade, directory)
+  KEELHOLD_TRY(upgrade ? join_upgraded(*cluster, *plan, *duties, handout, *upgrade, directory)
                        : import_images(*cluster, motion.approval(), duties->roles, handout.images(),
                                        directory.images()));
   KEELHOLD_TRY(store_motion(motion, directory.founding_motion()));

@@ -12,9 +12,9 @@ namespace keelhold {
 // that were made there, which decide what the machine is: a warden, hosts, or, with neither, a place to run
 // tools. Returns those wardens' and hosts' homes. After a failure it again holds only its keys.
 //
-// A cluster that 607c68a6 founded also needs the directory with its signed `upgrade` motion. Such a machine
-// gets no first disks, and its seat is rebuilt from the others. So it is with `replaces_hosts`, where the
-// keys are new ones, under the names of lost hosts. They count once the seat's warden is given them.
+// With `replaces_hosts` the keys are new ones, under the names of lost hosts. They get none of the founding's
+// disks, and count once the seat's warden is given them. A cluster that an earlier release founded also needs
+// the directory with its signed `upgrade` motion. A seat's first replica host then gets the upgrade's disk.
 Expected<std::vector<std::filesystem::path>> join(const Digest& cluster, const ClusterDirectory& handout,
                                                   const ClusterDirectory& directory,
                                                   const std::optional<ClusterDirectory>& upgrade,

@@ -1,8 +1,10 @@
 #include "cluster/upgraded_state.hpp"
 
+#include "host/disks.hpp"
 #include "os/config_file.hpp"
 #include "os/disk_files.hpp"
 #include "storage/checkpoint_file.hpp"
+#include "storage/first_disk.hpp"
 
 namespace keelhold {
 
@@ -17,6 +19,15 @@ Expected<Snapshot> load_upgraded_state(const UpgradeTerms& terms, const ClusterD
       "this "
       "release's `keelhold upgrade --into` wrote",
       handout.root().string(), stored_format);
+}
+
+Expected<> write_upgraded_disk(const Cluster& cluster, const Motion& upgrade, const Snapshot& state,
+                               Seat seat, const std::filesystem::path& home) {
+  const auto disk = open_disk_files(HostDisks(home).path(0));
+  KEELHOLD_TRY(disk);
+  const UpgradeProof proof{std::get<Upgrade>(upgrade.matter).terms, encode(upgrade.approval().list),
+                           upgrade.signatures};
+  return format_upgraded_disk(cluster, seat, proof, state, **disk);
 }
 
 }  // namespace keelhold

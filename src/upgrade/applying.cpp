@@ -8,14 +8,12 @@
 #include "cluster/first_store.hpp"
 #include "cluster/upgraded_state.hpp"
 #include "execution/state_machine.hpp"
-#include "host/disks.hpp"
 #include "host/store_identity.hpp"
 #include "host/warden_record.hpp"
 #include "os/clock.hpp"
 #include "os/disk_files.hpp"
 #include "os/movable.hpp"
 #include "os/threads.hpp"
-#include "storage/first_disk.hpp"
 #include "upgrade/default_notes.hpp"
 #include "upgrade/home_census.hpp"
 #include "upgrade/proposal.hpp"
@@ -214,11 +212,14 @@ class Applier {
       if (had_store) sources.push_back(host->store);
       if (!is_due(home) || !has_seats_store(home)) continue;
       store_fillers_.push_back(&home);
-      // Replicas dropped the first segment only once it was stored.
-      const bool was_filled = had_store && !roots_.empty() && !segments_.numbers().contains(0);
-      if (was_filled && !is_store_with_segments(host->store) && choices.vault_disks.empty())
-        return failure("the store {} is empty: mount it, or name another with --vault to fill it",
-                       host->store.string());
+      // Format 2 left no mark in a store, so only what it holds can tell it from a mount point.
+      const bool is_there = roots_.empty() ? fs::exists(host->store) : is_store_with_segments(host->store);
+      if (had_store && !is_there && choices.vault_disks.empty()) {
+        return failure(
+            "the store {} is empty: mount it. To fill it anew, name another with --vault, or this one if no "
+            "vault has stored anything yet",
+            host->store.string());
+      }
     }
     if (store_fillers_.empty()) return {};
     for (const fs::path& source : sources) KEELHOLD_TRY(segments_.add(source, folders_));
@@ -373,20 +374,13 @@ class Applier {
       KEELHOLD_TRY(save_warden_record(**files, cluster_.id(), record));
     }
     const std::optional<HostId> number = number_of(config).value();
-    if (number == HostId{0}) return write_first_disk(config.seat, HostDisks(home).path(0));
+    if (number == HostId{0}) return write_upgraded_disk(cluster_, motion_, pages_, config.seat, home);
     if (!number ||
         std::ranges::count(founding_witnesses(cluster_.genesis().seats[config.seat]), *number) == 0)
       return {};
     return open_disk_files(witness_directory(home)).and_then([&](const auto& copies) {
       return format_founding_copy(cluster_, config.seat, *copies, terms_.first_incarnation_of(config.seat));
     });
-  }
-
-  Expected<> write_first_disk(Seat seat, const fs::path& folder) const {
-    const auto disk = open_disk_files(folder);
-    KEELHOLD_TRY(disk);
-    const UpgradeProof proof{terms_, encode(motion_.approval().list), motion_.signatures};
-    return format_upgraded_disk(cluster_, seat, proof, pages_, **disk);
   }
 
   // A warden that found its key unused would write a founding's state over the upgrade's.

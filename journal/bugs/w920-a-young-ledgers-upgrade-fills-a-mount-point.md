@@ -1,0 +1,17 @@
+# W920: A young ledger's upgrade fills a mount point
+
+**How it showed.** The stores' volume was not mounted when a ledger of two segments was upgraded from format 2. `upgrade` filled the mount point and marked it as whole, and replicas dropped segments on its word.
+The next boot mounted the volume over the only copies. All seats raised `history_lost`, and `audit` failed.
+
+**Found by** a model testing the operator's tools, on real processes.
+
+**Cause.** An empty store was refused only if no replica had segment 0, which proves that a store once had it. The converse is false: a replica may keep a segment that is stored.
+
+**Fix.** The check asks nothing of the replicas. Once a segment is sealed, a store of format 2 must hold one. Before that it must exist.
+Format 2 marks no store, so one case cannot be told: no segment is sealed, and the store is itself the mount point. That is as at a new cluster's first start ([W621](w621-a-mount-point-takes-the-only-copies.md)).
+
+**Rejected.** Filling the store but leaving it unmarked. The first census would find it whole, and mark it.
+
+**Cost.** If a seat's vault really had stored none of the sealed segments, the operator must add `--vault`.
+
+**Tests.** `test_an_empty_store_is_refused_although_replicas_have_every_segment`.
