@@ -10,6 +10,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [C751: The drills' images are approved without a word](c751-drill-images-are-approved-without-a-word.md)
 - [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
 - [G880: One dead witness stops a seat, if another has never had a copy](g880-a-witness-that-never-had-a-copy.md)
+- [G908: One member's new key hides other members' accounts](g908-a-new-key-hides-other-members-accounts.md)
 - [R490: In some seeds the cluster stays stopped](r490-seeds-in-which-the-cluster-stays-stopped.md)
 - [R738: `KeelholdDiskFilling` does not see a store's disk](r738-no-alert-sees-a-stores-disk.md)
 - [R739: Slow disks raise `batches_lost`](r739-slow-disks-raise-batches-lost.md)
@@ -23,6 +24,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
 - [W720: Two seats that come back from snapshots lose a confirmed transfer](w720-two-restored-seats-lose-a-transfer.md)
+- [W907: Intact chunks behind a hole are called lost](w907-chunks-behind-a-hole-are-misnumbered.md)
 
 ## Wrong answers and lost data
 - [W1: A key pays again after `outbox resume`](w1-a-key-pays-again-after-resume.md)
@@ -176,6 +178,10 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W864: An emptied audit state passes for none](w864-an-emptied-audit-state-passes-for-none.md)
 - [W865: After `recover --into`, a repeated `transfer` pays twice](w865-recover-into-forgets-untold-transfers.md)
 - [W866: The TypeScript client drops a field that is NaN, and pays](w866-typescript-drops-a-number-that-is-nan.md)
+- [W904: A clerk gets the receipt of another position](w904-a-clerk-gets-another-positions-receipt.md)
+- [W920: A young ledger's upgrade fills a mount point](w920-a-young-ledgers-upgrade-fills-a-mount-point.md)
+- [W923: Resumed audits skip the entries beyond a range](w923-resumed-audits-skip-entries-beyond-a-range.md)
+- [W924: An audit's state outlasts its export](w924-an-audits-state-outlasts-its-export.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
@@ -336,6 +342,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R882: A new warden is given the founding keys of hosts that were replaced](r882-a-new-warden-has-founding-keys.md)
 - [R901: With a short period, a busy store takes checkpoints only by chance](r901-a-short-period-stores-no-checkpoint.md)
 - [R903: A restored seat's doors are shut out](r903-a-restored-seats-doors-are-shut-out.md)
+- [R906: A bad sector in an old checkpoint stops `recover`](r906-a-bad-sector-stops-recover.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
@@ -389,6 +396,11 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G867: A refused upgrade leaves no way on](g867-a-refused-upgrade-leaves-no-way-on.md)
 - [G868: `upgrade` cannot fill a bucket](g868-upgrade-cannot-fill-a-bucket.md)
 - [G902: Gateways that share a key evict each other](g902-gateways-that-share-a-key-evict-each-other.md)
+- [G905: A health check makes `recover` doubt a payment](g905-a-health-check-makes-recover-doubt.md)
+- [G921: A damaged key file stops a gateway](g921-a-damaged-key-file-stops-a-gateway.md)
+- [G922: An audit never ends while accounts are opened](g922-an-audit-never-ends-while-accounts-are-opened.md)
+- [G925: A revocation ends a reader that has another gateway](g925-a-revocation-ends-a-reader-that-has-another-gateway.md)
+- [G926: Two lost spare hosts stop an upgraded cluster](g926-two-lost-spare-hosts-stop-an-upgraded-cluster.md)
 
 ## Faults in tests and guides
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)

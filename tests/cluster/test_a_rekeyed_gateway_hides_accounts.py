@@ -13,6 +13,7 @@ def test_another_members_new_key_hides_no_account(cluster):
     # Member 0 is asked first about this one.
     account = first + -first % cluster.shape.institutions
     cluster.run("balance", account)
-    admin("admit-gateway", "--dir", cluster.dir, "--gateway", 0, "--institution", 0, "--public-key", make_key(cluster.home / "key"))
+    admin("admit-gateway", "--dir", cluster.dir, "--gateway", cluster.shape.spare_gateway(0), "--institution", 0,
+          "--public-key", make_key(cluster.home / "key"))
     done = cluster.run("balance", account, "--timeout", 10, check=False)
     expect(done.returncode == 0, done.stderr)
