@@ -7,6 +7,7 @@
 #include "execution/state_machine.hpp"
 #include "protocol/verifier.hpp"
 #include "storage/checkpoint_file.hpp"
+#include "storage/mark_file.hpp"
 #include "storage/numbered_files.hpp"
 
 namespace keelhold::attack {
@@ -77,7 +78,11 @@ class ForgeDisk final : public Attack {
     return {};
   }
 
-  void crash() { foothold_.runtime.halt({"the attacker leaves its forged disk to the next process"}); }
+  // The mark would expose the forgery before it is signed. The replica renews it, so it goes last.
+  void crash() {
+    std::ignore = foothold_.files.remove(mark_file_name);
+    foothold_.runtime.halt({"the attacker leaves its forged disk to the next process"});
+  }
 
   // The freshest that was collected in another seat.
   void endorse_collected() {

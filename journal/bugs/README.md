@@ -17,6 +17,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R740: A clock that stops rebuilds is not named](r740-a-clock-that-stops-rebuilds-is-not-named.md)
 - [R741: After a restart, honest gateways are called a flood](r741-honest-gateways-are-called-a-flood.md)
 - [R743: A flood of a witness raises no alarm](r743-a-flooded-witness-raises-no-alarm.md)
+- [R912: A disk whose mark is in lost history is never wiped](r912-a-mark-in-lost-history.md)
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
 - [S431: After a surge on a starved machine, leases end](s431-a-surge-on-a-starved-machine-ends-leases.md)
 - [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
@@ -25,6 +26,8 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
 - [W720: Two seats that come back from snapshots lose a confirmed transfer](w720-two-restored-seats-lose-a-transfer.md)
 - [W907: Intact chunks behind a hole are called lost](w907-chunks-behind-a-hole-are-misnumbered.md)
+- [W911: A restart forgets that a disk is old](w911-a-restart-forgets-that-a-disk-is-old.md)
+- [W920: A young ledger's upgrade fills a mount point](w920-a-young-ledgers-upgrade-fills-a-mount-point.md)
 
 ## Wrong answers and lost data
 - [W1: A key pays again after `outbox resume`](w1-a-key-pays-again-after-resume.md)
@@ -179,7 +182,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W865: After `recover --into`, a repeated `transfer` pays twice](w865-recover-into-forgets-untold-transfers.md)
 - [W866: The TypeScript client drops a field that is NaN, and pays](w866-typescript-drops-a-number-that-is-nan.md)
 - [W904: A clerk gets the receipt of another position](w904-a-clerk-gets-another-positions-receipt.md)
-- [W920: A young ledger's upgrade fills a mount point](w920-a-young-ledgers-upgrade-fills-a-mount-point.md)
 - [W923: Resumed audits skip the entries beyond a range](w923-resumed-audits-skip-entries-beyond-a-range.md)
 - [W924: An audit's state outlasts its export](w924-an-audits-state-outlasts-its-export.md)
 
@@ -343,6 +345,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R901: With a short period, a busy store takes checkpoints only by chance](r901-a-short-period-stores-no-checkpoint.md)
 - [R903: A restored seat's doors are shut out](r903-a-restored-seats-doors-are-shut-out.md)
 - [R906: A bad sector in an old checkpoint stops `recover`](r906-a-bad-sector-stops-recover.md)
+- [R913: `history_lost` outlasts its repair](r913-history-lost-outlasts-its-repair.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
@@ -397,6 +400,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G868: `upgrade` cannot fill a bucket](g868-upgrade-cannot-fill-a-bucket.md)
 - [G902: Gateways that share a key evict each other](g902-gateways-that-share-a-key-evict-each-other.md)
 - [G905: A health check makes `recover` doubt a payment](g905-a-health-check-makes-recover-doubt.md)
+- [G910: `confirm-disks` misses a new warden's inherited disk](g910-confirm-disks-misses-an-inherited-disk.md)
 - [G921: A damaged key file stops a gateway](g921-a-damaged-key-file-stops-a-gateway.md)
 - [G922: An audit never ends while accounts are opened](g922-an-audit-never-ends-while-accounts-are-opened.md)
 - [G925: A revocation ends a reader that has another gateway](g925-a-revocation-ends-a-reader-that-has-another-gateway.md)
@@ -417,3 +421,4 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T782: The drill finds no object in a bucket](t782-the-drill-finds-no-object-in-a-bucket.md)
 - [T822: The simulator's checker does not take a stop order for a revocation](t822-a-stop-is-not-taken-for-a-revocation.md)
 - [T900: A count of a vault's links includes other seats' successors](t900-a-count-of-links-includes-successors.md)
+- [T909: The journal's mark foils the forger's drill](t909-the-mark-foils-the-forgers-drill.md)

@@ -20,7 +20,7 @@ A replica missed it if it never ran again, or fetched a checkpoint in which the 
 
 **Cost.** A mark takes two syncs, at most ten times a second and a twentieth of the writer's time. A wipe takes one more query and one more saved state. A warden may read single entries, which it could already by leasing a replica.
 
-**What remains.** The mark is up to 100 ms older than the log, and up to 10 s on a very slow disk. A fork is missed if it undid nothing older than that on this disk, and no replica runs there again.
+**What remains.** The mark is older than the log, by up to 10 s on a very slow disk. With 2 million accounts, a model testing this fix saw gaps of 126 ms in the median, and 1.8 s at worst. A fork is missed if it undid nothing older than that on this disk, and no replica runs there again.
 A replica that has installed the other side's checkpoint drops its own sealed segments. The entries before its kept checkpoint are then only in the stores that had taken them.
 
 **Tests.** `JournalMarks.*`, `Consistency.*`, `FetchedJournal.*`, `RolledBackLedger.*`, `ForkNotices.ADiskThatCannotBeCompared*`, `spec/forks.pml`, and in the soak `test_a_long_absence_keeps_its_proof.py`. Mutants `fork-mark-*`.

@@ -52,7 +52,7 @@ class Auditor {
     resumed_after_ = replay_.state().time;
     if (nets != nullptr) nets->resume(remainder, resumed_at_);
     other_cause_ =
-        fmt::format(", or a recovery has lost some of the {} entries that were audited before", resumed_at_);
+        fmt::format(", or a recovery has lost some of the audited entries before position {}", resumed_at_);
     return {};
   }
 

@@ -199,7 +199,7 @@ void print(const AuditReport& report, Output& output) {
   output.say("  money     {} in all: the opening balances, and {} that operators funded", report.money,
              totals.funded.value() - totals.defunded.value());
   if (report.resumed_at > 0)
-    output.say("  resumed   the first {} entries were checked by earlier audits", report.resumed_at);
+    output.say("  resumed   earlier audits checked the entries before position {}", report.resumed_at);
   if (report.repeated_keys > 0) {
     output.say(
         "  WARNING   {} calls, the first at position {}, used a key again. Their gateways told the ledger "

@@ -374,10 +374,10 @@ void Pool::send_orders(WardenLinks& links) {
       send(disk, Relay{disk.place.bay, disk.order.serial, std::move(grant)}, links);
     }
   });
-  for (const ReplicaDisk& replica : state_.replicas) {
-    send_witness_contacts(replica.disk, links);
-    send_confirmation(replica.disk, links);
-  }
+  WardenState::for_each_disk(state_, [&](const Disk& disk) {
+    send_witness_contacts(disk, links);
+    send_confirmation(disk, links);
+  });
 }
 
 std::optional<PublicKey> Pool::unconfirmed_process(const Disk& disk) const {

@@ -126,7 +126,7 @@ void ReplicaKeeper::begin_rebuild(std::string reason) {
 }
 
 void ReplicaKeeper::confirm_disks() {
-  for (const ReplicaDisk& replica : state_.replicas) pool_.confirm(replica.disk);
+  WardenState::for_each_disk(state_, [&](const Disk& disk) { pool_.confirm(disk); });
 }
 
 // No replica may ever run on them again, or come near enough to the other side to leave a notice.
@@ -539,6 +539,11 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
   const auto alarm = [&](const char* name, std::string detail) {
     status.alarms.push_back({name, std::move(detail)});
   };
+  // A new warden resumes its seat's replica among these.
+  for (const Disk& stray : state_.strays) {
+    const ReplicaReport* report = pool_.replica_report(stray);
+    if (report != nullptr && report->disk.lacks_copies) describe_witnesses(report->disk, status.alarms);
+  }
   if (const ReplicaDisk* incumbent = state_.replica(state_.seated)) {
     status.next_turn = next_turn(incumbent->disk);
     if (const auto fault = fault_of(incumbent->disk)) alarm("replica_faulty", *fault);

@@ -73,6 +73,19 @@ class WitnessHosts : public Scenario {
     ASSERT_TRUE(stage().scheduler.run_until([&] { return member().is_answered(never); }, 2500ms));
   }
 
+  void restore_disks_that_the_last_witness_shows_to_be_old() {
+    for (const Seat seat : {0, 1}) old_disks.at(seat).copy_from(disk(seat));
+    order_blocks_through(report(1).executed + 4);
+    stage().run_for(1s);
+    kill_the_preferred_witnesses();
+    for (const Seat seat : {0, 1}) {
+      machines(seat).cut_power();
+      disk(seat).copy_from(old_disks.at(seat));
+    }
+    replace_the_dead_hosts();
+    for (const Seat seat : {0, 1}) machines(seat).boot();
+  }
+
   // Seat 3 is dead. Of seat 0's three witnesses, one has never had a copy, and one does not come back.
   void cut_the_power_after_a_rebuild_without_one_host() {
     host(0, 2).keep_down(true);
@@ -212,18 +225,32 @@ TEST_F(WitnessHosts, TheWordHoldsOnlyForAProcessThatWasWaitingForIt) {
   EXPECT_FALSE(is_answered_within(30s));
 }
 
+TEST_F(WitnessHosts, TheNamedStepReachesADiskThatANewWardenHasInherited) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
+  machines(3).cut_power();
+  for (const std::size_t index : {0, 1}) machines(0).witnesses()[index]->keep_down(true);
+  replace_the_dead_hosts();
+  host(0, 0).stop();
+  host(0, 0).boot();
+  machines(0).replace_warden(TestCluster::later_warden_key(0, 1), stage().keys.replace_warden(0));
+  ASSERT_TRUE(
+      eventually([&] { return says(0, "witness_down", "keelhold confirm-disks --seat 0"); }, 3 * lease()));
+  machines(0).warden()->confirm_disks();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(WitnessHosts, ADiskIsStillCalledOldAfterARestart) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
+  restore_disks_that_the_last_witness_shows_to_be_old();
+  ASSERT_TRUE(eventually([&] { return says(0, "witness_down", "is old"); }));
+  restart_the_replicas_agents();
+  const KnownBug known("W911");
+  EXPECT_FALSE(eventually([&] { return says(0, "witness_down", "confirm-disks"); }, 20s));
+}
+
 TEST_F(WitnessHosts, NoWordCountsForADiskThatTheLastWitnessShowsToBeOld) {
   ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
-  for (const Seat seat : {0, 1}) old_disks.at(seat).copy_from(disk(seat));
-  order_blocks_through(report(1).executed + 4);
-  stage().run_for(1s);
-  kill_the_preferred_witnesses();
-  for (const Seat seat : {0, 1}) {
-    machines(seat).cut_power();
-    disk(seat).copy_from(old_disks.at(seat));
-  }
-  replace_the_dead_hosts();
-  for (const Seat seat : {0, 1}) machines(seat).boot();
+  restore_disks_that_the_last_witness_shows_to_be_old();
   for (const Seat seat : {0, 1}) {
     ASSERT_TRUE(eventually([&] { return says(seat, "witness_down", "is old, so run `keelhold recover`"); }));
     machines(seat).warden()->confirm_disks();

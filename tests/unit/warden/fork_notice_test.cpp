@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fakes/known_bug.hpp"
 #include "unit/warden/seat_rig.hpp"
 
 namespace keelhold {
@@ -124,6 +125,17 @@ TEST_F(ForkNotices, ADiskThatCannotBeComparedIsKeptAndStopsNoRebuild) {
     if (round < 2) EXPECT_FALSE(rig.has_alarm("fork_detected"));
   }
   EXPECT_EQ(kept_on(*rig.hosts[0]), first);
+}
+
+TEST_F(ForkNotices, MarksInLostHistoryAreNotCalledAFork) {
+  rig.sealed = 1;
+  for (int round = 0; round < 6; ++round) {
+    const Incarnation held = rig.seated;
+    rig.host_of(held)->disks.at(0).mark = DiskMark{held, rig.height(), 1, Digest{1}};
+    ASSERT_TRUE(rig.run_until([&] { return rig.seated > held; }, 1min)) << round;
+  }
+  const KnownBug known("R912");
+  EXPECT_FALSE(rig.has_alarm("fork_detected"));
 }
 
 // A signed handover may still seat each of them, so none can be wiped until a later one is seated.
