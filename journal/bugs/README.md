@@ -11,6 +11,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
 - [G880: One dead witness stops a seat, if another has never had a copy](g880-a-witness-that-never-had-a-copy.md)
 - [G908: One member's new key hides other members' accounts](g908-a-new-key-hides-other-members-accounts.md)
+- [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
 - [R490: In some seeds the cluster stays stopped](r490-seeds-in-which-the-cluster-stays-stopped.md)
 - [R738: `KeelholdDiskFilling` does not see a store's disk](r738-no-alert-sees-a-stores-disk.md)
 - [R739: Slow disks raise `batches_lost`](r739-slow-disks-raise-batches-lost.md)
@@ -27,6 +28,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W720: Two seats that come back from snapshots lose a confirmed transfer](w720-two-restored-seats-lose-a-transfer.md)
 - [W907: Intact chunks behind a hole are called lost](w907-chunks-behind-a-hole-are-misnumbered.md)
 - [W911: A restart forgets that a disk is old](w911-a-restart-forgets-that-a-disk-is-old.md)
+- [W914: An old copy of a store counts at once after an empty one](w914-an-old-copy-after-an-empty-store.md)
 - [W920: A young ledger's upgrade fills a mount point](w920-a-young-ledgers-upgrade-fills-a-mount-point.md)
 
 ## Wrong answers and lost data
@@ -317,7 +319,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R179: A vault that starts before its checker is killed](r179-a-vault-starts-before-its-checker.md)
 - [R280: A new vault calls history complete although files have vanished](r280-a-new-vault-believes-the-indexes.md)
 - [R281: The window of vulnerability ignores a refill on another host](r281-the-window-ignores-a-refill.md)
-- [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
 - [R291: A witness writes to files that have been removed](r291-a-witness-writes-to-removed-files.md)
 - [R360: A large first disk is never screened](r360-a-large-first-disk-is-never-screened.md)
 - [R413: An idle cluster on the shorter side of a fork is not rebuilt](r413-an-idle-fork-stops-rebuilds.md)

@@ -17,6 +17,8 @@ At 5 s, 50 attempts in a row failed, although every vault answered each.
 **Fix.** A replica keeps the replies that come after their search has ended, and the next search for the same thing begins with those. Gateways ask again, so each attempt gets further, however slow the stores are.
 Such a reply is verified like any other, and each seat has its own room for them. Waiting longer was rejected: it would hold a search's place longer in an overload, and any limit has a store that is slower.
 
-**Cost.** Up to 32 MiB of a replica's memory. The run with buckets on a starved machine was not repeated.
+**Cost.** Up to 32 MiB of a replica's memory.
+
+**Still open.** With that fix, the roaming attack failed again at a load of 120 on 32 cores: 9 of 692 statements went unanswered, and others took up to 69 s.
 
 **Tests.** `Queries.AreAnsweredInTheEndThoughEveryVaultTakesFiveSeconds`.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "fakes/known_bug.hpp"
 #include "fakes/test_cluster.hpp"
 #include "history/store_marks.hpp"
 #include "os/cluster_files.hpp"
@@ -75,6 +76,23 @@ TEST_F(StoreIdentities, AnOldCopyIsNewAgainUntilItIsRefilled) {
   EXPECT_EQ(adopt().value().contents, StoreContents::filled);
   fs::remove(config.store / key_of({{ObjectKind::segment, {0, 259}, Digest{1}}}));
   EXPECT_EQ(adopt().value().contents, StoreContents::filled) << "one lost file is no old copy";
+}
+
+TEST_F(StoreIdentities, AnOldCopyIsNewAgainAfterAnEmptyStoreToo) {
+  const fs::path copy = scratch.path / "copy";
+  for (SegmentNumber number = 0; number < 5; ++number) {
+    put({{ObjectKind::segment, {0, number}, Digest{1}}});
+    ASSERT_EQ(adopt().value().contents, StoreContents::filled);
+    if (number == 0) fs::copy(config.store, copy, fs::copy_options::recursive);
+  }
+  fs::remove_all(config.store);
+  fs::create_directory(config.store);
+  ASSERT_EQ(adopt().value().contents, StoreContents::empty);
+  fs::remove_all(config.store);
+  fs::rename(copy, config.store);
+  const StoreContents contents = adopt().value().contents;
+  const KnownBug known("W914");
+  EXPECT_EQ(contents, StoreContents::partial);
 }
 
 TEST_F(StoreIdentities, AnAcceptedStoreRemembersWhereItsSegmentsEnded) {
