@@ -184,6 +184,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W865: After `recover --into`, a repeated `transfer` pays twice](w865-recover-into-forgets-untold-transfers.md)
 - [W866: The TypeScript client drops a field that is NaN, and pays](w866-typescript-drops-a-number-that-is-nan.md)
 - [W904: A clerk gets the receipt of another position](w904-a-clerk-gets-another-positions-receipt.md)
+- [W915: `pay-file` takes the first part of an amount that is cut twice](w915-an-amount-that-is-cut-twice.md)
 - [W923: Resumed audits skip the entries beyond a range](w923-resumed-audits-skip-entries-beyond-a-range.md)
 - [W924: An audit's state outlasts its export](w924-an-audits-state-outlasts-its-export.md)
 

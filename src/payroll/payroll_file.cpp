@@ -148,7 +148,7 @@ class RowReader {
   // Even if it is a bad one.
   bool looks_like_payment() const { return parse_whole_number(cell(credit)) && !cell(amount).empty(); }
 
-  // Its amount and the next cell, if they could be one number that a comma has cut in two.
+  // Its amount and the next cells, if they could be one number that commas have cut up.
   std::optional<std::string> split_amount() const {
     const std::size_t next = header_.columns.find(amount)->second + 1;
     if (header_.separator != ',' || next >= row_.cells.size() || row_.cells[next].empty())
@@ -156,6 +156,11 @@ class RowReader {
     if (layout_.amounts.has_decimals(cell(amount))) return std::nullopt;
     const std::string& rest = row_.cells[next];
     std::string joined = fmt::format("{},{}", cell(amount), rest);
+    for (std::size_t more = next + 1; more < row_.cells.size(); ++more) {
+      std::string longer = fmt::format("{},{}", joined, row_.cells[more]);
+      if (!layout_.amounts.parse(longer)) break;
+      joined = std::move(longer);
+    }
     const bool is_group = rest.size() <= 3 && parse_whole_number(rest);
     return is_group || layout_.amounts.parse(joined) ? std::optional(std::move(joined)) : std::nullopt;
   }

@@ -34,6 +34,11 @@ TEST(TypedRows, NorAtADecimalComma) {
       typed("credit,amount,remittance\n1,\"3100,00\",50\n2,2.900,May\n", "1.234,56").bad_rows.empty());
 }
 
+TEST(TypedRows, NorIfAnAmountIsCutTwiceOrHasItsCurrency) {
+  EXPECT_EQ(typed("credit,amount,note,more\n1,1,234,567.00\n").bad_rows.size(), 1U);
+  EXPECT_EQ(typed("credit,amount,remittance\n1,3100,50 €\n", "1.234,56 €").bad_rows.size(), 1U);
+}
+
 TEST(TypedRows, AnAmountWithItsDecimalsIsWhole) {
   EXPECT_TRUE(typed("credit,amount,credit_member\n1,\"3,100.00\",1\n").bad_rows.empty());
   EXPECT_TRUE(typed("credit,amount,credit_member,\n1,900.00,1\n").bad_rows.empty());
