@@ -177,6 +177,8 @@ class Describer {
     if (const auto& report = disk.replica) {
       all.update({{"view", report->view.value},
                   {"executed", report->executed.value},
+                  {"sure", report->disk.is_sure.value},
+                  {"awaited_seats", report->disk.roll_call.value.value_or(RollCallReport{}).absent},
                   {"pieces_fetched", report->pieces_fetched},
                   {"pieces_total", report->pieces_total},
                   {"callers", report->callers},

@@ -43,7 +43,7 @@ std::optional<LedgerVersion> newest_version_of(const SeatSurvey& seat) {
   LedgerVersion newest = std::numeric_limits<LedgerVersion>::max();
   for (const RunningRelease& one : releases_in(seat)) {
     if (!one.release) return std::nullopt;
-    newest = std::min(newest, one.release->versions.newest);
+    newest = std::min(newest, one.release->newest_ledger());
   }
   return newest;
 }
@@ -57,7 +57,7 @@ Expected<> check_seats_can_run(const Survey& survey, LedgerVersion version, std:
   for (const SeatSurvey& seat : survey.seats) {
     if (std::ranges::count(ignored, seat.status.seat) > 0) continue;
     for (const RunningRelease& one : releases_in(seat)) {
-      if (one.release && one.release->versions.newest >= version) continue;
+      if (one.release && one.release->newest_ledger() >= version) continue;
       return failure(
           "seat {0} is not ready for version {1}: {2} {3}. Upgrade it first, or go on without that seat by "
           "--ignore-seat {0}",

@@ -59,6 +59,12 @@ void Ordering::append_records(std::vector<OrderingRecord>& records) const {
   if (!closed_) lanes_.append_records(records);
 }
 
+LogMark Ordering::take_lock(const Lock& lock) {
+  KEELHOLD_ASSERT(!voting_ && lock.view <= views_.view());
+  agreement_.restore(lock);
+  return context_.effects.persist(lock);
+}
+
 void Ordering::go_on_from(const Ordering& earlier) {
   monitor_.go_on_from(earlier.monitor_);
   lanes_.go_on_from(earlier.lanes_);
@@ -75,7 +81,7 @@ void Ordering::on_message(const Lease& from, const OrderingMessage& message) {
   }
   // A vote counts only from the roster of its own epoch.
   const Seat seat = from.terms.seat;
-  if (!voting_ || !terms().has_member(from) || seat == context_.seat()) return;
+  if (!attending_ || !terms().has_member(from) || seat == context_.seat()) return;
   std::visit(Overloaded{
                  [&](const SharedSummary& summary) { on_summary(from, summary); },
                  [&](const Proposal& proposal) { on_proposal(from, proposal); },
@@ -143,10 +149,11 @@ void Ordering::on_executed(Height height, const Tips& tips) {
 }
 
 Time Ordering::poll() {
-  if (!voting_) return closed_ ? never : lanes_.fill_gaps();
+  if (!attending_) return closed_ ? never : lanes_.fill_gaps();
   Time wake = closed_ ? never : lanes_.poll();
   if (!closed_) wake = std::min(wake, summariser_.poll(views_.leader()));
-  wake = std::min(wake, views_.poll());
+  wake = std::min(wake, views_.poll(voting_));
+  if (!voting_) return closed_ ? wake : std::min(wake, lanes_.fill_gaps());
   if (!closed_ && views_.leader() == context_.seat()) wake = std::min(wake, proposer_.poll(views_.view()));
   wake = std::min(wake, agreement_.poll());
   if (!closed_) wake = std::min(wake, lanes_.fill_gaps());

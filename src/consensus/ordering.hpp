@@ -22,8 +22,15 @@ class Ordering {
   void append_records(std::vector<OrderingRecord>& records) const;
 
   // For a member whose log holds every vote that its incarnation has cast.
-  void start_voting() { voting_ = true; }
-  void stop_voting() { voting_ = false; }
+  void start_voting() { attending_ = voting_ = true; }
+  // For a member that may have forgotten votes. It lists batches and enters views, but casts no vote.
+  void attend() { attending_ = true; }
+  void stop_voting() { attending_ = voting_ = false; }
+  bool is_attending() const { return attending_; }
+  bool is_voting() const { return voting_; }
+  // Keeps and logs a valid lock that another member has shown.
+  LogMark take_lock(const Lock& lock);
+  bool is_saved(LogMark mark) const { return context_.effects.is_saved(mark); }
   // This replica has executed the epoch's last block. It goes on voting, since others may need its votes to
   // get there too, but orders nothing new.
   void close() { closed_ = true; }
@@ -64,6 +71,7 @@ class Ordering {
   Views views_;
   Proposer proposer_;
   LeaderMonitor monitor_;
+  bool attending_ = false;
   bool voting_ = false;
   bool closed_ = false;
 };

@@ -55,12 +55,14 @@ View Views::nth_highest_wish(std::size_t rank) const {
   std::vector<View> wishes;
   wishes.reserve(members_.size());
   for (const Member& member : members_) wishes.push_back(member.progress.wish);
-  wishes[context_.seat()] = wish_;
+  wishes[context_.seat()] = shown_wish();
   return nth_highest(std::move(wishes), rank);
 }
 
 void Views::follow_wishes() {
   if (const View joined = nth_highest_wish(context_.cluster.weak_quorum()); joined > wish_) {
+    // An honest replica is in the view before.
+    if (joined - 1 > view_) enter(joined - 1);
     wish_ = joined;
     announce();
   }
@@ -169,9 +171,13 @@ Height Views::widely_decided() const {
   return nth_highest(std::move(heights), context_.cluster.quorum());
 }
 
-Time Views::poll() {
+Time Views::poll(bool votes) {
+  if (shown_wish() > announced_wish_ && has_complained()) {
+    announce();
+    follow_wishes();
+  }
   // A block that has been adopted shows that the view has started without this replica's help.
-  const bool is_needed = !in_view_ && !agreement_.has_accepted_any();
+  const bool is_needed = votes && !in_view_ && !agreement_.has_accepted_any();
   if (is_needed && (!own_change_ || repeat_at_ <= context_.now())) send_view_change();
   if (!in_view_) try_new_view();
   if (beat_at_ <= context_.now()) {
@@ -183,7 +189,8 @@ Time Views::poll() {
 }
 
 void Views::announce() {
-  context_.broadcast(Progress{context_.terms.epoch, view_, in_view_, wish_, agreement_.decided()});
+  announced_wish_ = shown_wish();
+  context_.broadcast(Progress{context_.terms.epoch, view_, in_view_, announced_wish_, agreement_.decided()});
 }
 
 // Votes go again to all while any replica stands still: the one that is stuck may be waiting for a commit

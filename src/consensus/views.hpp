@@ -11,6 +11,9 @@ namespace keelhold {
 // false alarm costs nothing. f + 1 wishes include an honest one, so every replica joins them; on 2f + 1 a
 // replica leaves its view and sends its locks to the next leader. No honest replica is ever left alone in a
 // view that the others will not reach.
+//
+// A wish for a view that nobody has entered leaves only once the view before it is saved. So if any replica
+// has entered view w, 2f + 1 have saved w - 1, and a roll call rests on that.
 class Views {
  public:
   Views(const Context& context, Agreement& agreement);
@@ -19,6 +22,7 @@ class Views {
 
   View view() const { return view_; }
   bool in_view() const { return in_view_; }
+  bool is_view_saved() const { return entry_logged_ == 0 || context_.effects.is_saved(entry_logged_); }
   Seat leader() const { return context_.terms.leader_of(view_); }
 
   // Nothing has come from the leader for several beats.
@@ -35,7 +39,8 @@ class Views {
   // The highest block that 2f + 1 seats say they know to be decided.
   Height widely_decided() const;
 
-  Time poll();
+  // A replica that does not vote still enters views, but shows no leader its locks.
+  Time poll(bool votes);
 
  private:
   struct Member {
@@ -45,6 +50,7 @@ class Views {
     std::optional<SignedViewChange> change;  // for a view that this replica leads
   };
 
+  View shown_wish() const { return is_view_saved() ? wish_ : view_; }
   View nth_highest_wish(std::size_t rank) const;
   void follow_wishes();
   void enter(View view);
@@ -58,7 +64,8 @@ class Views {
   const Context& context_;
   Agreement& agreement_;
   View view_;
-  View wish_;
+  View wish_;  // this view or the next
+  View announced_wish_;
   suspicion::Reason reason_ = suspicion::Reason::joined_others;  // for leaving this view
   suspicion::Counts leader_changes_{};
   bool in_view_ = true;

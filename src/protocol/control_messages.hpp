@@ -62,7 +62,7 @@ struct DisksAreTrue {
 
 enum class ReplicaPhase : u8 {
   fetching,     // a checkpoint
-  catching_up,  // on blocks, or waiting for its witnesses
+  catching_up,  // on blocks, or waiting for its witnesses or its roll call
   ready,        // follows the blocks with its state on disk, and awaits its handover
   voting,
   retired,  // a later incarnation fills the seat
@@ -94,6 +94,15 @@ struct DoorReport {
   std::vector<u32> flooders;              // members: see ThrottledMembers
 };
 
+// Why a roll call has not ended. If it names no seat, it lacks only a change of view.
+struct RollCallReport {
+  Duration waited{};
+  std::vector<Seat> absent;
+  std::vector<Seat> ahead;  // these have executed blocks that the replica can neither verify nor find locked
+
+  bool names_a_seat() const { return !absent.empty() || !ahead.empty(); }
+};
+
 struct DiskReport {
   u32 bad_files = 0;  // logs and checkpoints that are damaged, or were unreadable at the start
   // Members of the roster, this one included, that say that they have lost votes.
@@ -107,9 +116,11 @@ struct DiskReport {
   std::optional<Bytes> final_copy;
   // A decided block that it has long been unable to execute, for want of the block or its batches.
   std::optional<Height> missing_block;
+  Since<3, bool> is_sure;                             // that it knows every vote of its incarnation
+  Since<3, std::optional<RollCallReport>> roll_call;  // while that keeps it from voting
 
   // DisksAreTrue would let it go on.
-  bool awaits_confirmation() const { return lacks_copies && !is_known_old; }
+  bool awaits_confirmation() const { return (lacks_copies && !is_known_old) || roll_call.value; }
 };
 
 struct ReplicaReport {

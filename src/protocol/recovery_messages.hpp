@@ -93,7 +93,37 @@ struct Piece {
   Bytes bytes;
 };
 
+// From a replica that cannot tell whether its seat was restored, to the other members of an open epoch.
+struct CallRoll {
+  static constexpr codec::Version since_version = 3;
+
+  Epoch epoch;
+  u64 round = 0;
+  View wanted;  // from which it could vote; zero until enough have answered
+
+  bool operator==(const CallRoll&) const = default;
+};
+
+// What a replica knows of the votes that its incarnation has cast.
+enum class Memory : u8 { unsure, sure, lost };
+constexpr Memory highest(Memory /*memory*/) {
+  return Memory::lost;
+}
+
+// It goes back over the link that asked, and so to no later process.
+struct RollAnswer {
+  static constexpr codec::Version since_version = 3;
+
+  Epoch epoch;
+  u64 round = 0;
+  Memory memory = Memory::unsure;
+  View view;  // entered and saved
+  Height executed;
+  Digest chain{};  // of the BlockChain through `executed`
+  std::vector<Lock> locks;
+};
+
 using RecoveryMessage = std::variant<Attestation, Standing, Echo, FetchBlocks, Blocks, FetchContents,
-                                     Contents, FetchManifest, Manifest, FetchPiece, Piece>;
+                                     Contents, FetchManifest, Manifest, FetchPiece, Piece, CallRoll, RollAnswer>;
 
 }  // namespace keelhold

@@ -7,13 +7,14 @@ namespace keelhold {
 // Which release a process is of. Its encoding never changes.
 struct Release {
   std::array<u8, 3> number{};
-  // That its links speak. It runs every ledger up to the newest of them.
-  VersionRange versions;
+  VersionRange versions;  // that its links speak
 
   bool operator==(const Release&) const = default;
 
   // As `keelhold --version` prints it.
   std::string name() const;
+  // It runs every ledger up to this version.
+  u16 newest_ledger() const;
 };
 
 Release this_release();

@@ -17,16 +17,17 @@ enum class Reason : u8 {
   equivocation,     // it signed two blocks for one place
   lost_link,        // its link closed
   joined_others,    // no rule of this replica's: f + 1 other seats asked
+  roll_call,        // a replica that may have been restored can vote only in a later view
 };
 
-inline constexpr std::array<std::string_view, 8> reason_names{
-    "late_proposal",   "undecided_block", "late_new_view", "late_execution",
-    "too_many_blocks", "equivocation",    "lost_link",     "joined_others"};
+inline constexpr std::array<std::string_view, 9> reason_names{
+    "late_proposal", "undecided_block", "late_new_view", "late_execution", "too_many_blocks",
+    "equivocation",  "lost_link",       "joined_others", "roll_call"};
 
 constexpr std::size_t index_of(Reason reason) {
   return static_cast<std::size_t>(reason);
 }
-static_assert(index_of(Reason::joined_others) + 1 == reason_names.size());
+static_assert(index_of(Reason::roll_call) + 1 == reason_names.size());
 
 // The views that a replica has left, by its own reason.
 using Counts = std::array<u64, reason_names.size()>;

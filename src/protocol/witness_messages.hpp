@@ -67,11 +67,14 @@ struct StorePiece {
   // For a delta, the serial of the piece that it extends. Nothing for a whole, which replaces the copy.
   std::optional<u64> base;
   Bytes piece;
+  Since<3, bool> is_sure;  // its writer knows every vote that its incarnation has cast
 };
 
 // A witness's first message. No write of an earlier connection can follow it.
 struct ShownCopy {
   std::vector<Bytes> pieces;  // none if it has no copy of this voter's
+  // A sure process has written to this copy since the witness started. So it is from no snapshot.
+  Since<3, bool> is_marked;
 };
 
 // The piece is synced.

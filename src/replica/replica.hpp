@@ -8,6 +8,8 @@
 #include "replica/loopback.hpp"
 #include "replica/peer_watch.hpp"
 #include "replica/probe_server.hpp"
+#include "replica/roll_answers.hpp"
+#include "replica/roll_caller.hpp"
 #include "replica/warden_news.hpp"
 #include "sync/checkpoint_source.hpp"
 #include "sync/supplier.hpp"
@@ -53,7 +55,7 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
 
   void deliver_own_messages() override;
   Time answer_queries() override;
-  void on_executed(bool is_checkpoint) override { joining_.on_executed(is_checkpoint); }
+  void on_executed(bool is_checkpoint) override { joining_.on_executed(is_checkpoint); roll_caller_.on_executed(); }
 
   void stop_at_fork(const std::string& details);
   void consider_deposing_leader();
@@ -69,6 +71,9 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
   Epochs& epochs() { return pipeline_.epochs(); }
   const Epochs& epochs() const { return pipeline_.epochs(); }
   Standing standing() const;
+  Memory memory() const;
+  std::optional<RollCallReport> roll_call() const;
+  void on_disks_are_true();
   DoorState door_state() const;
   DiskReport disk_report() const;
   std::optional<Height> missing_block() const;
@@ -113,6 +118,8 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
 
   CommitPipeline pipeline_;
   Joining joining_;
+  RollCaller roll_caller_{process_, peers_, log_, witnesses_, pipeline_};
+  RollAnswers roll_answers_{process_, peers_, pipeline_};
   ProbeServer probes_;
 
   std::vector<Lease> just_lost_;  // peers whose links have gone since the last poll

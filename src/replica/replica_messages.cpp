@@ -131,6 +131,8 @@ void Replica::on_message(PeerId from, Peer& peer, const RecoveryMessage& message
                  [&](const Contents& contents) { catch_up_.on_contents(from, contents); },
                  [&](const Manifest& manifest) { joining_.fetcher().on_manifest(manifest); },
                  [&](const Piece& piece) { joining_.fetcher().on_piece(from, piece); },
+                 [&](const CallRoll& call) { roll_answers_.on_call(from, peer.lease, call); },
+                 [&](const RollAnswer& answer) { roll_caller_.on_answer(peer.lease, answer); },
                  [&](const auto& fetch) { supplier_.on_fetch(from, peer.lease, fetch); },
              },
              message);
@@ -171,7 +173,7 @@ void Replica::on_echo(const Peer& peer, const Echo& echo) {
 
 void Replica::on_lane_query(PeerId from, const Lease& writer, const LaneQuery& query) {
   Ordering* ordering = epochs().find(query.epoch);
-  if (ordering == nullptr || !epochs().is_voting()) return;
+  if (ordering == nullptr || !epochs().is_attending()) return;
   if (query.lane == LaneId{writer.terms.seat, writer.terms.slot})
     loopback_.send_to(from, ordering->lanes().on_query(query));
 }

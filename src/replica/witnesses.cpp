@@ -29,6 +29,7 @@ constexpr Duration final_copy_margin = 2s;
 struct FinalOutline {
   VoterId voter;
   VotePiece votes;
+  bool is_sure = false;
 };
 
 }  // namespace
@@ -41,6 +42,7 @@ void Witnesses::start(WitnessHello hello, const std::vector<WitnessContact>& con
   copy_.join(logged);
   logged_height_ = logged.basis.executed;
   has_read_ = is_first_process;
+  is_sure_ = is_first_process;
   if (has_read_) write_back();
   consider_reading_done();
 }
@@ -61,6 +63,7 @@ void Witnesses::on_contacts(const std::vector<WitnessContact>& contacts) {
 void Witnesses::on_predecessors_final_copy(const Bytes& outline) {
   predecessors_final_copy_ = outline;
   consider_reading_done();
+  consider_sure();
 }
 
 // No vote leaves before the disk has it.
@@ -68,7 +71,20 @@ void Witnesses::on_disks_are_true() {
   if (!lacks_copies() || is_disk_known_old()) return;
   runtime_.warn("goes on from its disk, by the operators' word that it is not old");
   has_read_ = true;
+  become_sure();
+}
+
+// Every witness gets its mark at once.
+void Witnesses::become_sure() {
+  KEELHOLD_ASSERT(has_read_);
+  if (std::exchange(is_sure_, true)) return;
+  for (Link& link : links_by_index_) link.sent_at = {};
   write_back();
+}
+
+void Witnesses::consider_sure() {
+  const auto marks = static_cast<std::size_t>(std::ranges::count(links_by_index_, true, &Link::had_mark));
+  if (has_read_ && (marks + 1 >= count() || covers_final_copy(true))) become_sure();
 }
 
 void Witnesses::enter(Link& link, Link::State state) {
@@ -87,7 +103,10 @@ void Witnesses::on_down(std::size_t index) {
 
 void Witnesses::on_message(std::size_t index, const FromWitness& message) {
   Link& link = links_by_index_.at(index);
-  std::visit(Overloaded{[&](const ShownCopy& shown) { on_shown(link, shown); },
+  std::visit(Overloaded{[&](const ShownCopy& shown) {
+                          on_shown(link, shown);
+                          consider_sure();
+                        },
                         [&](const PieceStored& stored) {
                           if (link.overdue == stored.serial) resume_writing(link);
                           on_stored(link, stored.serial);
@@ -121,6 +140,7 @@ void Witnesses::on_shown(Link& link, const ShownCopy& shown) {
     if (piece) shown_height_ = std::max(shown_height_, piece->basis.executed);
   }
   link.had_copy = link.had_copy || is_copy;
+  link.had_mark = link.had_mark || (is_copy && shown.is_marked.value);
   has_news_ = has_news_ || has_news;
   if (has_read_) {
     if (has_news) write_back();
@@ -141,9 +161,10 @@ void Witnesses::consider_reading_done() {
 }
 
 // It does not matter whether the disk has supplied the votes, or a witness.
-bool Witnesses::covers_final_copy() const {
+bool Witnesses::covers_final_copy(bool must_be_sure) const {
   if (!predecessors_final_copy_) return false;
   const auto outline = decode<FinalOutline>(*predecessors_final_copy_);
+  if (outline && must_be_sure && !outline->is_sure) return false;
   return outline && outline->voter == voter() && copy_.covers(outline->votes);
 }
 
@@ -163,7 +184,7 @@ Time Witnesses::consider_final_copy() {
   if (!has_read_) {
     final_copy_ = predecessors_final_copy_;
   } else if (up < WitnessLimits::write_quorum) {
-    final_copy_ = encode(FinalOutline{voter(), copy_.outline()});
+    final_copy_ = encode(FinalOutline{voter(), copy_.outline(), is_sure_});
     write_back();
   }
   return never;
@@ -295,7 +316,7 @@ void Witnesses::dial(std::size_t index) {
 
 void Witnesses::send(std::size_t index) {
   Link& link = links_by_index_[index];
-  StorePiece message{.serial = serial_};
+  StorePiece message{.serial = serial_, .is_sure = {is_sure_}};
   const Serial behind = serial_ - link.stored;
   if (link.stored != 0 && behind <= recent_.size() && link.pieces < WitnessLimits::copy_pieces) {
     const auto first = recent_.end() - static_cast<std::ptrdiff_t>(behind);

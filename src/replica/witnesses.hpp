@@ -17,6 +17,8 @@ namespace keelhold {
 // - A resumed process writes nothing until it knows every vote that left. That takes copies from all its
 //   witnesses but one, or all that was in its predecessor's final copy. Once every witness has answered, two
 //   copies will do, or the operators' word for its disk.
+// - Those copies may all be from snapshots. It is sure that they are not if all its witnesses but one show
+//   marks, or the final copy was a sure process's. Only a sure process leaves marks.
 // - Once a process has declared a copy final, nothing more counts as witnessed.
 // - Every copy that is shown is joined, however late, and the result is written back before the next vote.
 //
@@ -37,6 +39,8 @@ class Witnesses {
   void on_predecessors_final_copy(const Bytes& outline);
   // The operators' word. It counts only while the process lacks_copies(), and no witness has refuted it.
   void on_disks_are_true();
+  // The copy has been found to hold all that safety needs. The process must have read its witnesses.
+  void become_sure();
 
   void on_message(std::size_t index, const FromWitness& message);
   void on_down(std::size_t index);
@@ -52,6 +56,7 @@ class Witnesses {
   const VoteCopy& copy() const { return copy_; }
   // Enough copies have been read, and all that they held is written back.
   bool is_ready() const { return has_read_ && !has_news_ && witnessed_serial_ >= written_back_at_; }
+  bool is_sure() const { return is_sure_; }
   // Every vote's record up to this mark of the core's is witnessed.
   LogMark witnessed() const { return witnessed_mark_; }
 
@@ -83,6 +88,7 @@ class Witnesses {
     bool is_preferred = false;
     bool has_answered = false;
     bool had_copy = false;
+    bool had_mark = false;
     std::optional<Serial> overdue;  // the last connection may still answer this, until the next is made
     // Of this connection.
     Serial sent = 0;
@@ -104,7 +110,8 @@ class Witnesses {
   void on_shown(Link& link, const ShownCopy& shown);
   void consider_reading_done();
   VoterId voter() const { return {hello_.lease.terms.incarnation, hello_.first_key}; }
-  bool covers_final_copy() const;
+  void consider_sure();
+  bool covers_final_copy(bool must_be_sure = false) const;
   Time consider_final_copy();
   void discount_own_pause();
   static void resume_writing(Link& link);
@@ -129,6 +136,7 @@ class Witnesses {
   Height shown_height_;   // the same, by the witnesses' copies
   bool has_read_ = false;
   bool has_news_ = false;
+  bool is_sure_ = false;
   std::optional<Bytes> predecessors_final_copy_;
   bool has_probed_ = false;  // its witnesses, before its lease ends
   std::optional<Bytes> final_copy_;

@@ -110,7 +110,10 @@ void Witness::on_caller_up(CallerId caller, const PublicKey& key, const WitnessH
   Slot* slot = slot_for(owner);
   if (slot == nullptr) return callers_.close(caller);
   hang_up(*slot);
-  if (!slot->owner || slot->owner->voter != owner.voter) slot->pieces.clear();
+  if (!slot->owner || slot->owner->voter != owner.voter) {
+    slot->pieces.clear();
+    slot->is_marked = false;
+  }
   slot->owner = std::move(owner);
   slot->session = Session{caller};
 }
@@ -191,6 +194,7 @@ void Witness::on_written(Slot& slot, CallerId caller, const VoterId& voter, Stor
   if (!slot.owner || slot.owner->voter != voter) return;
   if (!message.base) slot.pieces.clear();
   slot.pieces.push_back(std::move(message.piece));
+  slot.is_marked = slot.is_marked || message.is_sure.value;
   if (!is_connected) return;
   slot.session->stored = message.serial;
   callers_.send(caller, PieceStored{message.serial});
@@ -208,7 +212,7 @@ Time Witness::poll() {
     wake = std::min(wake, slot.owner->lease->terms.expires);
     if (slot.session->is_shown || slot.is_writing) continue;
     slot.session->is_shown = true;
-    callers_.send(slot.session->caller, ShownCopy{slot.pieces});
+    callers_.send(slot.session->caller, ShownCopy{slot.pieces, {slot.is_marked}});
   }
   return wake;
 }

@@ -26,6 +26,7 @@ class WitnessCallers {
 // - It says that a piece is stored only once that is synced where a restart would find it, and takes a delta
 //   only on the piece that it names.
 // - It shows a copy only to the voter that wrote it, and only when no earlier connection can still write.
+// - It shows a mark only on a copy that a sure process has written to since this witness started.
 // - A bay has one copy and one connection, and its copy gives way only to a later incarnation's. So a hostile
 //   replica can harm no copy but its own, and can take no more than one copy's memory and disk.
 class Witness {
@@ -60,6 +61,7 @@ class Witness {
     std::shared_ptr<CopyFiles> files;
     std::optional<CopyOwner> owner;  // who was last admitted
     std::vector<Bytes> pieces;       // that voter's, as they are synced
+    bool is_marked = false;          // see ShownCopy. It is never stored
     std::optional<Session> session;
     bool is_writing = false;
   };

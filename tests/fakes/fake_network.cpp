@@ -1,20 +1,21 @@
 #include "fakes/fake_network.hpp"
 
 #include "protocol/limits.hpp"
+#include "protocol/release.hpp"
 
 namespace keelhold::fakes {
 namespace {
 
 template <class Message>
 SharedBytes encode_within(const Message& message, std::size_t limit) {
-  auto bytes = std::make_shared<const Bytes>(encode(message));
+  auto bytes = std::make_shared<const Bytes>(encode_for(message, this_release().versions.newest));
   KEELHOLD_ASSERT(bytes->size() <= limit);
   return bytes;
 }
 
 template <class Message>
 Message decode_own(ByteView bytes) {
-  auto message = decode<Message>(bytes);
+  auto message = decode_for<Message>(bytes, this_release().versions.newest);
   KEELHOLD_ASSERT(message.has_value());
   return std::move(*message);
 }

@@ -128,7 +128,8 @@ class Host final : Machine {
 // As it arrives at the other end of a stream.
 template <class Message>
 Message over_the_wire(const Message& message) {
-  auto decoded = decode<Message>(encode(message));
+  const codec::Version version = this_release().versions.newest;
+  auto decoded = decode_for<Message>(encode_for(message, version), version);
   KEELHOLD_ASSERT(decoded.has_value());
   return std::move(*decoded);
 }

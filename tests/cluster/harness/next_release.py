@@ -1,4 +1,4 @@
-"""A made-up next release: this source with version 3, new fields in its messages, and a new field in a stored record.
+"""A made-up next release: this source with version 3 of the ledger, new fields in its messages, and a new field in a stored record.
 
 The edits are also an example of each step in docs/internals/versions.md."""
 
@@ -18,7 +18,7 @@ IMAGES = HOME / "images"
 
 def _new_field(struct):
     """First in the struct would break its initialisers, so it is last there, and in the middle of most messages."""
-    return rf"(?s)(struct {struct} \{{.*?\n)\}};", r"\1  Since<3, u64> added;\n};"
+    return rf"(?s)(struct {struct} \{{.*?\n)\}};", r"\1  Since<4, u64> added;\n};"
 
 
 # For each file, patterns and what takes the place of each.

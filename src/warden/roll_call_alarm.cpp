@@ -1,0 +1,41 @@
+#include "warden/roll_call_alarm.hpp"
+
+#include <fmt/ranges.h>
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration patience = 5s;
+
+// The list is a replica's, and may be of any length.
+std::string names_of(std::span<const Seat> seats) {
+  return fmt::format("seat {}",
+                     fmt::join(seats.first(std::min<std::size_t>(seats.size(), limits::seats)), ", seat "));
+}
+
+}  // namespace
+
+const RollCallReport* overdue_roll_call(const ReplicaReport* report) {
+  if (report == nullptr) return nullptr;
+  const std::optional<RollCallReport>& call = report->disk.roll_call.value;
+  return call && call->waited > patience ? &*call : nullptr;
+}
+
+void add_roll_call_alarm(std::vector<Alarm>& alarms, Seat own, const RollCallReport& call) {
+  std::string detail =
+      "the replica cannot tell whether its seat was restored from a snapshot, so it does not vote";
+  if (!call.absent.empty()) detail += " until it has heard from " + names_of(call.absent);
+  if (!call.ahead.empty())
+    detail += fmt::format(". There are blocks at {} that too few others can prove", names_of(call.ahead));
+  detail += fmt::format(
+      ". Wipe nothing, and bring every seat back. If you cannot, and no machine of this seat has been "
+      "restored "
+      "or set back, run `keelhold confirm-disks --seat {}`. If one may have been, or this lasts with every "
+      "seat up, run `keelhold recover` on all seats' disks",
+      own);
+  alarms.push_back({"seats_awaited", std::move(detail)});
+}
+
+}  // namespace keelhold
