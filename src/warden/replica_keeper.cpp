@@ -1,5 +1,7 @@
 #include "warden/replica_keeper.hpp"
 
+#include "warden/roll_call_alarm.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -172,6 +174,9 @@ void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
   const ReplicaReport* report = pool_.replica_report(incumbent);
   has_tried_incumbent_ = has_tried_incumbent_ || report != nullptr;
   if (report != nullptr && report->disk.bad_files > 0) begin_rebuild("its disk is damaged");
+  // A successor is sure from its start, and needs no change of view.
+  if (const RollCallReport* call = overdue_roll_call(report); call != nullptr && !call->names_a_seat())
+    begin_rebuild("the others do not change view for its roll call");
   if (state_.awaits_first_vote && report != nullptr && report->phase == ReplicaPhase::voting) {
     state_.awaits_first_vote = false;
     const Time voted = std::min(report->first_vote.value_or(now), now);
@@ -539,6 +544,13 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
   const auto alarm = [&](const char* name, std::string detail) {
     status.alarms.push_back({name, std::move(detail)});
   };
+  // The one that waits may be a successor or a predecessor, if the warden has not heard of a handover.
+  bool is_awaiting = false;
+  WardenState::for_each_disk(state_, [&](const Disk& disk) {
+    const RollCallReport* call = overdue_roll_call(pool_.replica_report(disk));
+    if (call != nullptr && call->names_a_seat() && !std::exchange(is_awaiting, true))
+      add_roll_call_alarm(status.alarms, settings_.seat, *call);
+  });
   // A new warden resumes its seat's replica among these.
   for (const Disk& stray : state_.strays) {
     const ReplicaReport* report = pool_.replica_report(stray);
