@@ -72,7 +72,7 @@ void FakeWitness::deliver(const std::shared_ptr<WitnessWire>& wire, const StoreP
 
 void FakeWitnessLinks::dial(std::size_t index, const WitnessContact& contact, const WitnessHello& hello) {
   const auto link = links_.at(index) = std::make_shared<Link>(Link{index});
-  if (!router_) return receive(link, ShownCopy{{Bytes{}}});
+  if (!router_) return receive(link, ShownCopy{{Bytes{}}, {shows_marks}});
   link->route = router_(contact);
   if (link->route.witness == nullptr) return receive(link, std::nullopt);
   link->wire = std::make_shared<WitnessWire>();

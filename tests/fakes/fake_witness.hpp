@@ -74,6 +74,8 @@ class FakeWitnessLinks final : public WitnessLinks {
   // Without a router, every witness shows an empty copy and answers without keeping anything.
   FakeWitnessLinks(FakeRuntime& runtime, Router router) : runtime_(runtime), router_(std::move(router)) {}
 
+  bool shows_marks = true;  // without a router
+
   // `logic` is a replica's Witnesses.
   template <class Logic>
   void start(Logic& logic) {

@@ -18,6 +18,7 @@ void LoneReplica::resume(const std::optional<Identity>& as, bool first_start) {
   peers.messages.clear();
   runtime.emplace(scheduler);
   witnesses.emplace(*runtime, nullptr);
+  witnesses->shows_marks = shows_marks;
   Grant grant{.first_start = first_start};
   for (const HostId host : founding_witnesses(cluster.genesis().seats[own_seat]))
     grant.witness_contacts.push_back({host, {1, 1}});

@@ -44,6 +44,7 @@ struct LoneReplica : fakes::SevenSeats, CallerLinks {
   void close(CallerId /*caller*/) override {}
   void rest(CallerId /*caller*/, Time /*until*/) override {}
 
+  bool shows_marks = true;  // otherwise the next process is unsure
   fakes::Scheduler scheduler;
   fakes::MemoryFiles files;
   fakes::FakePeerLinks peers;
