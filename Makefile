@@ -79,6 +79,7 @@ soak: all test-programs test-tools
 	$(MAKE) mutants
 	spec/check --deep
 	build/bin/keelhold-sim --day 1
+	build/bin/keelhold-sim --restores --seeds 1..5000
 	build/bin/keelhold-sim --seeds $(SEEDS)
 
 mutants: test-tools

@@ -87,6 +87,19 @@ void Scenario::restart(std::initializer_list<Seat> seats, Duration down_for) {
   for (const Seat seat : seats) machines(seat).boot();
 }
 
+testing::AssertionResult Scenario::waits_for_the_word(const std::vector<Seat>& seats) {
+  const auto asks = [&](Seat seat) { return machines(seat).awaits_seats(); };
+  const auto votes = [&](Seat seat) { return machines(seat).is_voting(); };
+  for (const Time deadline = stage().now() + 60s; !std::ranges::all_of(seats, asks);) {
+    if (eventually([&] { return std::ranges::any_of(seats, votes); }, 100ms))
+      return testing::AssertionFailure() << "a seat votes without the word" << world().describe_seats();
+    if (stage().failure() || stage().now() > deadline)
+      return testing::AssertionFailure() << "an alarm is missing" << world().describe_seats();
+  }
+  for (const Seat seat : seats) machines(seat).warden()->confirm_disks();
+  return testing::AssertionSuccess();
+}
+
 void Scenario::pay() {
   member().pay(std::array{Payment{.debit = 0, .credit = 1, .amount = 1}});
 }

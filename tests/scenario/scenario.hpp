@@ -50,6 +50,10 @@ class Scenario : public testing::Test {
   void rebuild(Seat seat);
   void restart(std::initializer_list<Seat> seats, Duration down_for = 100ms);
 
+  // After a power cut from which a seat has not returned. None of `seats` votes, the alarm of each asks for
+  // the operators' word, and they give it.
+  [[nodiscard]] testing::AssertionResult waits_for_the_word(const std::vector<Seat>& seats);
+
   // Through the real gateway, which picks its own door.
   void pay();
   // Has seat 1 order reads, one for each block, until it has executed `height`.

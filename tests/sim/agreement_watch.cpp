@@ -49,7 +49,14 @@ void AgreementWatch::note_stolen(const Lease& lease) {
   if (lease.terms.role == Role::replica) note_spoiled(lease.terms.seat, lease.terms.incarnation);
 }
 
+void AgreementWatch::note_restored(Seat seat, Incarnation incarnation, bool is_gone) {
+  const Voter voter{seat, incarnation};
+  std::erase_if(committed_, [&](const auto& one) { return one.first.first == voter; });
+  if (is_gone) gone_.insert(voter);
+}
+
 void AgreementWatch::note_wiped(Seat seat, Incarnation incarnation) {
+  if (gone_.contains({seat, incarnation})) return;
   if (on_wiped) on_wiped(seat, incarnation);
   wiped_.insert({seat, incarnation});
   check_roster();
@@ -78,7 +85,7 @@ void AgreementWatch::note_intercepted(const Lease& sender, const PeerMessage& me
   }
 }
 
-void AgreementWatch::count_vote(const Lease& sender, const Ballot& ballot, Seats Tally::* kind) {
+void AgreementWatch::count_vote(const Lease& sender, const Ballot& ballot, Seats Tally::*kind) {
   const auto roster = rosters_.find(ballot.epoch);
   if (roster != rosters_.end() && roster->second[sender.terms.seat] != sender.terms.incarnation) return;
   Tally& votes = tallies_[ballot.block][ballot.view];

@@ -38,12 +38,12 @@ struct Child {
   int pipe = -1;
 };
 
-[[noreturn]] void run_child(u64 seed, int pipe) {
+[[noreturn]] void run_child(const Campaign& campaign, u64 seed, int pipe) {
   const rlimit cpu{cpu_seconds_per_seed, cpu_seconds_per_seed};
   const rlimit no_core{0, 0};
   setrlimit(RLIMIT_CPU, &cpu);
   setrlimit(RLIMIT_CORE, &no_core);
-  const RunResult result = run_seed(seed, Verbosity::quiet);
+  const RunResult result = campaign.run(seed, Verbosity::quiet);
   Report report;
   if (result.failure) report.failure = result.failure->substr(0, result.failure->find('\n'));
   for (const auto& [what, times] : result.counts) report.counts.push_back({what, times});
@@ -51,12 +51,12 @@ struct Child {
   _exit(write(pipe, bytes.data(), bytes.size()) < 0 ? 1 : 0);
 }
 
-std::pair<pid_t, Child> start_child(u64 seed) {
+std::pair<pid_t, Child> start_child(const Campaign& campaign, u64 seed) {
   std::array<int, 2> ends{};
   KEELHOLD_ASSERT(pipe(ends.data()) == 0);
   const pid_t pid = fork();
   KEELHOLD_ASSERT(pid >= 0);
-  if (pid == 0) run_child(seed, ends[1]);
+  if (pid == 0) run_child(campaign, seed, ends[1]);
   close(ends[1]);
   return {pid, {seed, ends[0]}};
 }
@@ -82,7 +82,7 @@ CampaignResult run_campaign(const Campaign& campaign) {
           (!campaign.only_outages || draw_plan(seed).outages) &&
           (!campaign.only_clocks || draw_plan(seed).has_clock_faults) &&
           (!campaign.only_drills || has_recovery_drills(seed))) {
-        children.insert(start_child(seed));
+        children.insert(start_child(campaign, seed));
         ++result.seeds;
       }
       ++seed;

@@ -1,5 +1,6 @@
 #include "sim/disaster.hpp"
 
+#include "audit/any_entry.hpp"
 #include "sim/forged_history.hpp"
 #include "storage/log_format.hpp"
 #include "storage/numbered_files.hpp"
@@ -193,6 +194,19 @@ std::vector<SurvivingDisk> Wreck::survivors() const {
 
 Wreck draw_wreck(Stage& stage, Random& random, const DiskCopies& present, const DiskCopies& earlier) {
   return Wrecker(stage, random).run(present, earlier);
+}
+
+Expected<Salvaged> salvage_journal(const Stage& stage, const SalvageOrders& orders,
+                                   std::vector<Entry>& journal) {
+  const auto append = [&](ByteView entries) {
+    for (const ByteView entry : split_entries(entries)) journal.push_back(decode_entry(entry).value());
+  };
+  auto salvaged = salvage(stage.cluster(), orders, [&](const SealedSegment& segment) {
+    append(*segment.entries);
+    return Expected<>{};
+  });
+  if (salvaged) append(salvaged->ledger.journal().tail_entries());
+  return salvaged;
 }
 
 }  // namespace keelhold::sim

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "disaster/remains.hpp"
+#include "disaster/salvage.hpp"
 #include "sim/world.hpp"
 
 namespace keelhold::sim {
@@ -36,5 +36,9 @@ struct Wreck {
 
 // Loses, damages and forges some of `present`, and adds some of `earlier`. Changes neither.
 Wreck draw_wreck(Stage& stage, Random& random, const DiskCopies& present, const DiskCopies& earlier);
+
+// Runs `recover`, and appends all that it keeps to `journal`.
+Expected<Salvaged> salvage_journal(const Stage& stage, const SalvageOrders& orders,
+                                   std::vector<Entry>& journal);
 
 }  // namespace keelhold::sim

@@ -16,6 +16,12 @@ constexpr Duration longest_wipe = 50ms;
 
 }  // namespace
 
+std::function<void()> back_up(MemoryFiles& files) {
+  const auto old = std::make_shared<MemoryFiles>();
+  old->copy_from(files);
+  return [&files, old] { files.copy_from(*old); };
+}
+
 Host::Host(Stage& stage, Site site, const PoolHost& description, Duration skew, MemoryFiles& store,
            std::function<void(const AgentReport&)> to_warden)
     : stage_(stage),
@@ -76,6 +82,26 @@ void Host::cut_power() {
   if (role_ != Role::vault) return;
   store_.repair();
   store_.cut_power(stage_.random());
+}
+
+MachineSnapshot Host::snapshot() {
+  std::vector<std::function<void()>> parts{back_up(witness_.files)};
+  for (Slot& slot : slots_) {
+    parts.push_back(back_up(slot.disk.files));
+    parts.emplace_back([this, &present = slot.disk.last_lease, old = slot.disk.last_lease] {
+      if (present && role_ == Role::replica) {
+        stage_.watch.note_restored(present->terms.seat, present->terms.incarnation,
+                                   !old || old->terms.incarnation != present->terms.incarnation);
+      }
+      present = old;
+    });
+  }
+  return {[this, parts, record = record_, term = term_] {
+    cut_power();
+    for (const auto& restore : parts) restore();
+    record_ = record;
+    term_ = term;
+  }};
 }
 
 void Host::keep_down(bool is_kept) {

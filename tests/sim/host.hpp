@@ -23,6 +23,15 @@ struct BayDisk {
   }
 };
 
+// All that was on one machine's disks at some moment.
+struct MachineSnapshot {
+  std::function<void()> restore;  // leaves the machine without power
+};
+using SeatSnapshot = std::vector<MachineSnapshot>;
+
+// Returns what puts the present contents back.
+std::function<void()> back_up(MemoryFiles& files);
+
 // One machine of a seat's pool, run by the real Agent.
 class Host final : Machine {
  public:
@@ -33,6 +42,8 @@ class Host final : Machine {
   // The agent dies, and its processes with it.
   void stop();
   void cut_power();
+  // Without the store, which may be shared.
+  MachineSnapshot snapshot();
   // Cuts the power, and boot() does nothing until this is undone.
   void keep_down(bool is_kept);
   bool is_kept_down() const { return is_kept_down_; }

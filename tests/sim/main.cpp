@@ -29,7 +29,7 @@ int run_many(Campaign campaign) {
   const u64 asked = result.seeds;
   const bool needs_coverage = asked >= seeds_for_coverage && !campaign.only_moving && !campaign.only_clocks &&
                               !campaign.only_drills && !campaign.only_wardens && !campaign.only_sieges &&
-                              !campaign.only_outages;
+                              !campaign.only_outages && campaign.run == run_seed;
   const auto missed =
       needs_coverage ? never_exercised(result.counts, asked) : std::vector<std::string_view>{};
   // Further seeds must make up for it: on average, each event happens once in as many as were asked for.
@@ -53,7 +53,8 @@ int run_many(Campaign campaign) {
   print_counts(result.counts);
   fmt::print("{} of {} seeds passed\n", result.seeds - result.failures.size(), result.seeds);
   if (!result.failures.empty()) {
-    fmt::print("replay the first failure with: keelhold-sim --seed {}\n", result.failures.begin()->first);
+    fmt::print("replay the first failure with: keelhold-sim {}--seed {}\n",
+               campaign.run == run_restores ? "--restores " : "", result.failures.begin()->first);
     return 1;
   }
   for (const std::string_view what : missing())
@@ -96,10 +97,14 @@ int run(int argc, char** argv) {
   // Likewise, for stalls and for rebuilds that stop. See journal/simulator.md.
   app.add_flag("--only-sieges", campaign.only_sieges, "Skip the seeds that have other faults than attackers");
   app.add_flag("--only-outages", campaign.only_outages, "Skip the seeds that have no lasting outages");
+  app.add_flag_callback(
+         "--restores", [&] { campaign.run = run_restores; },
+         "Restore whole seats from snapshots, in place of the seeds' usual runs")
+      ->excludes(day);
   app.add_option("--jobs", campaign.jobs, "How many seeds run at once")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  if (*one) return tell(seed, run_seed(seed, messages ? Verbosity::messages : Verbosity::logs));
+  if (*one) return tell(seed, campaign.run(seed, messages ? Verbosity::messages : Verbosity::logs));
   if (*day) return tell(seed, run_day(seed));
   if (parse_range(range, campaign)) return run_many(campaign);
   fmt::print(stderr, "--seeds takes a range such as 1..1000\n");

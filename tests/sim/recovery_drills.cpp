@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "audit/any_entry.hpp"
 #include "disaster/findings.hpp"
 #include "disaster/salvage.hpp"
 #include "ledger/ledger_reads.hpp"
@@ -73,22 +72,13 @@ void RecoveryDrills::drill() {
 
 bool RecoveryDrills::recover(const Wreck& wreck, std::optional<Seat> trusted, const LockChoices& locks) {
   Recovery recovery;
-  const auto append = [&](ByteView entries) {
-    for (const ByteView entry : split_entries(entries))
-      recovery.journal.push_back(decode_entry(entry).value());
-  };
-  auto salvaged =
-      salvage(stage_.cluster(), {wreck.survivors(), stage_.keys.gateway_keys(), trusted, false, locks},
-              [&](const SealedSegment& segment) {
-                append(*segment.entries);
-                return Expected<>{};
-              });
+  auto salvaged = salvage_journal(
+      stage_, {wreck.survivors(), stage_.keys.gateway_keys(), trusted, false, locks}, recovery.journal);
   if (!salvaged) {
     stage_.note("a recovery is refused: {}", salvaged.error().message);
     stage_.count("recoveries refused");
     return false;
   }
-  append(salvaged->ledger.journal().tail_entries());
   const LedgerState& state = salvaged->ledger.state();
   for (const MemberRow& member : state.members())
     recovery.members.push_back({recovery.journal.size(), report_on(state, ShowMember{member.id}).value()});

@@ -9,6 +9,7 @@
 #include "sim/outages.hpp"
 #include "sim/recovery_drills.hpp"
 #include "sim/renewal.hpp"
+#include "sim/restores.hpp"
 #include "sim/segment_faults.hpp"
 #include "sim/siege_watch.hpp"
 #include "sim/slow_syncs.hpp"
@@ -210,6 +211,36 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
 
 RunResult run_seed(u64 seed, Verbosity verbosity) {
   return run_plan(seed, draw_plan(seed), verbosity);
+}
+
+RunResult run_restores(u64 seed, Verbosity verbosity) {
+  World world(seed, draw_restores_plan(seed), verbosity);
+  Stage& stage = world.stage;
+  stage.note("seed {}: {}", seed, describe(world.plan));
+  Workload workload(world);
+  Nemesis nemesis(world);
+  const WipeWatch wipes(world);
+  Restores restores(world);
+  stage.run_for(world.plan.storm);
+
+  restores.calm();
+  nemesis.calm();
+  workload.finish();
+  const Time calm_since = stage.now();
+  const auto serves = [&] { return is_answered(world, calm_since); };
+  while (!stage.failure() && !serves() && stage.now() < calm_since + answer_limit) stage.run_for(step);
+  if (!stage.failure() && !serves() && restores.has_exceeded_f()) {
+    restores.recover_as_the_alarms_say();
+  } else {
+    expect(world, "a request is unanswered", step, serves);
+    expect(world, "a seat does not vote again", rebuild_limit,
+           [&] { return std::ranges::all_of(world.seats, &SeatMachines::is_voting); });
+    const auto checked = read_journal(stage, history_limit).and_then([&](const std::vector<Entry>& journal) {
+      return check_record(world.plan.shape.opening, world.record, journal);
+    });
+    if (!checked) stage.fail("{}{}", checked.error().message, world.describe_seats());
+  }
+  return {stage.failure(), stage.network.trace(), stage.counts()};
 }
 
 RunResult run_day(u64 seed) {

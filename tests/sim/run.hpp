@@ -12,6 +12,8 @@ struct RunResult {
 
 // One seed, from a new cluster through a storm of faults to the final audit.
 RunResult run_seed(u64 seed, Verbosity verbosity);
+// The same with Restores. If more than f seats were old at once, it may end in `recover` instead.
+RunResult run_restores(u64 seed, Verbosity verbosity);
 // The same for day_plan(). It also fails unless the attacker did hold its seat.
 RunResult run_day(u64 seed);
 

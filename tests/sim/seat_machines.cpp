@@ -141,6 +141,23 @@ void SeatMachines::cut_power() {
   warden_disk_.cut_power(stage_.random());
 }
 
+SeatSnapshot SeatMachines::snapshot() {
+  SeatSnapshot all{{[this, restore = back_up(warden_disk_)] {
+    stop_warden();
+    restore();
+  }}};
+  for (const auto& host : hosts_) all.push_back(host->snapshot());
+  for (auto& [number, files] : stores_) {
+    all.push_back({[this, restore = back_up(files)] {
+      for (const auto& host : hosts_) {
+        if (host->role() == Role::vault) host->cut_power();
+      }
+      restore();
+    }});
+  }
+  return all;
+}
+
 std::vector<SeatMachines::Room> SeatMachines::leased_bays(bool of_doors) const {
   std::vector<Room> leased;
   for (const auto& host : hosts_) {
@@ -174,6 +191,17 @@ std::vector<Host*> SeatMachines::witnesses() const {
 bool SeatMachines::is_voting() const {
   const std::optional<Room> room = incumbent();
   return room && room->process() != nullptr && room->process()->is_voting();
+}
+
+bool SeatMachines::has_alarm(const std::function<bool(const Alarm&)>& matches) const {
+  return running_ && std::ranges::any_of(running_->warden->status().alarms, matches);
+}
+
+bool SeatMachines::awaits_seats() const {
+  return has_alarm([&](const Alarm& alarm) {
+    return alarm.name == "seats_awaited" &&
+           alarm.detail.find(fmt::format("keelhold confirm-disks --seat {}", seat())) != std::string::npos;
+  });
 }
 
 void SeatMachines::send_to_agent(HostId host, const ToAgent& message) {

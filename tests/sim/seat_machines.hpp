@@ -21,6 +21,8 @@ class SeatMachines final : WardenLinks {
   void hold_warden_down(bool is_held);
   bool is_warden_held_down() const { return is_warden_held_down_; }
   void cut_power();
+  // Of each host, the warden's machine, and the stores.
+  SeatSnapshot snapshot();
   // Its machine's clock, from true time. If that is set far back, the warden ends and is started again.
   void set_warden_clock(Duration skew);
   Duration warden_skew() const { return warden_skew_; }
@@ -65,6 +67,9 @@ class SeatMachines final : WardenLinks {
   // The hosts of that incarnation's witnesses, in the order of its list.
   std::vector<Host*> witnesses() const;
   bool is_voting() const;
+  bool has_alarm(const std::function<bool(const Alarm&)>& matches) const;
+  // Its warden says that its replica waits for absent seats, and asks for the operators' word.
+  bool awaits_seats() const;
 
  private:
   struct Running {

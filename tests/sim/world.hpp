@@ -26,6 +26,8 @@ class World {
   bool is_faulty(Seat seat);
   // Counts the seat as faulty until `until` at least. False if that would make more than f.
   bool admit_fault(Seat seat, Time until);
+  // The seat has lost data, without counting among the f.
+  void note_harm(Seat seat) { faulty_until_[seat] = std::max(faulty_until_[seat], stage.now()); }
   bool admit_break_in(const Lease& stolen);
   // After admit_fault(), before the harm. The seat stays faulty until its store has again all that is sealed
   // now.
