@@ -167,7 +167,10 @@ TEST_F(BadDisks, ADiskThatLacksOnlyALockGetsItBack) {
   cut_power();
   heal();
   disk(1).copy_from(old);
+  // Otherwise the roll call would bring the lock too, and the witnesses would go untested.
+  drop([](Seat, Seat, const PeerMessage& message) { return is<RollAnswer>(message); });
   boot();
+  ASSERT_TRUE(waits_for_the_word({0, 1, 2, 3}));
   // It leads the next view, which shows its own view change.
   const std::vector<SignedViewChange> changes = next_from<NewView>(1).value().changes;
   const auto own = std::ranges::find(changes, 1, [](const auto& one) { return one.endorsement.seat(); });
@@ -260,6 +263,7 @@ TEST_F(BadDisks, ACheckpointThatIsWholeNowhereIsPutTogether) {
     }
     machines(seat).boot();
   }
+  ASSERT_TRUE(waits_for_the_word({0, 1, 2}));
   EXPECT_TRUE(settles());
 }
 

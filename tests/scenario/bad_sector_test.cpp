@@ -90,7 +90,9 @@ TEST_F(BadSectors, AtDifferentPlacesInEverySeatHeal) {
 TEST_F(BadSectors, InTwoSeatsHealWhileAnotherIsDown) {
   begin_with_an_older_log();
   for (const Seat seat : {0, 1}) spoil_sector(seat, Height{4U + 5U * seat});
-  EXPECT_TRUE(settles_with({0, 1, 2}));
+  for (const Seat seat : {0, 1, 2}) machines(seat).boot();
+  ASSERT_TRUE(waits_for_the_word({0, 1, 2}));
+  EXPECT_TRUE(settles());
 }
 
 TEST_F(BadSectors, ControlFlippedBitsAtTheSamePlacesInThreeSeatsHeal) {
@@ -102,7 +104,9 @@ TEST_F(BadSectors, ControlFlippedBitsAtTheSamePlacesInThreeSeatsHeal) {
 TEST_F(BadSectors, ControlFlippedBitsInTwoSeatsHealWhileAnotherIsDown) {
   begin_with_an_older_log();
   for (const Seat seat : {0, 1}) flip_bit(seat, Height{4U + 5U * seat});
-  EXPECT_TRUE(settles_with({0, 1, 2}));
+  for (const Seat seat : {0, 1, 2}) machines(seat).boot();
+  ASSERT_TRUE(waits_for_the_word({0, 1, 2}));
+  EXPECT_TRUE(settles());
 }
 
 }  // namespace

@@ -247,6 +247,7 @@ TEST_P(MovingRivals, ASavedTransferOutlastsAPowerCutOfThreeLeasesWithOneSeatSile
   delivers = [](const Lease& from, const Lease& /*to*/, const PeerMessage& /*message*/) {
     return from.terms.seat != 1;
   };
+  ASSERT_TRUE(waits_for_the_word({0, 2, 3}));
   ASSERT_TRUE(until([&] { return seated(0) > Incarnation{2}; }, 60s));
   EXPECT_TRUE(settles());
 }

@@ -101,6 +101,7 @@ TEST_F(Handovers, OneHonestReplicaExecutesItAndThenTheOthersRestart) {
   hand_over_before_one_witness(1);
   restart({0, 2});
   heal();
+  ASSERT_TRUE(waits_for_the_word({0, 2}));
   EXPECT_TRUE(settles());
 }
 
@@ -125,6 +126,7 @@ TEST_F(Handovers, TheSuccessorVotesUnknownToItsWardenAndThenThePowerIsCut) {
   ASSERT_EQ(report(0).epoch, Epoch{0});
   machines(faulty).cut_power();
   restart({0, 1, 2});
+  ASSERT_TRUE(waits_for_the_word({0, 1, 2}));
   EXPECT_TRUE(settles());
 }
 

@@ -345,6 +345,7 @@ TEST_F(ForgottenSuccessor, IsUnfitOnAnOldDiskAndVotesOnceTheRealOneIsBack) {
   its_room.disk().files.copy_from(real_disk);
   its_room.disk().spoiled = false;
   its_room.host->boot();
+  ASSERT_TRUE(waits_for_the_word({0, 1, 2}));
   EXPECT_TRUE(eventually([&] { return member().is_answered(never); })) << world().describe_seats();
 }
 
@@ -364,6 +365,7 @@ TEST_F(ForgottenSuccessor, RaisesAnAlarmWhileTheClusterStandsStill) {
   for (const Seat seat : {0, 2}) machines(seat).boot();
   EXPECT_TRUE(eventually([&] { return has_alarm(1, "replica_faulty") && has_alarm(1, "votes_lost"); }, 25s));
   machines(3).boot();
+  ASSERT_TRUE(waits_for_the_word({0, 2, 3}));
   EXPECT_TRUE(eventually(
       [&] { return seated(1) > voter && !has_alarm(1, "replica_faulty") && !has_alarm(1, "votes_lost"); }));
 }
@@ -419,6 +421,7 @@ TEST_F(OldWardens, EverySeatComesBackFromAPowerCutWithOneDeadHost) {
     machines(seat).boot_all_but(*machines(seat).hosts()[seat]);
   }
   pay();
+  ASSERT_TRUE(waits_for_the_word({1, 2, 3}));
   EXPECT_TRUE(settles());
   EXPECT_TRUE(eventually([&] { return seated(0) > Incarnation{1} && machines(0).is_voting(); }));
 }

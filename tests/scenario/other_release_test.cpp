@@ -108,6 +108,7 @@ TEST_P(OtherReleases, AnIntruderWhoLeavesSuchAFileIsRebuiltAllTheSame) {
   GetParam().apply(held.files);
   held.spoiled = true;
   boot();
+  ASSERT_TRUE(waits_for_the_word({0, 2, 3}));
   EXPECT_TRUE(eventually([&] { return seated(1) > first_incarnation && machines(1).is_voting(); }));
   EXPECT_TRUE(eventually([&] { return !held.spoiled; })) << "the disk is never wiped";
   EXPECT_TRUE(settles());

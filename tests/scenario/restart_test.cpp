@@ -128,6 +128,7 @@ TEST_F(Restarts, AReplicaThatInstallsACheckpointStillServesItsEarlierBlocks) {
 
   silence(0);
   restart({1, 2, 3});
+  ASSERT_TRUE(waits_for_the_word({1, 2, 3}));
   EXPECT_TRUE(settles());
 }
 
@@ -173,6 +174,7 @@ TEST_F(Restarts, NoLockOutrunsTheBlocksThatItsVotersHaveOnDisk) {
   restart({1, 2, 3});
   heal();
   pay();
+  ASSERT_TRUE(waits_for_the_word({1, 2, 3}));
   EXPECT_TRUE(settles());
 }
 

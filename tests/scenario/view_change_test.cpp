@@ -384,6 +384,7 @@ TEST_F(ViewChanges, AReplicaThatCrashesBetweenVoteAndSendPreparesNoRival) {
   leader.hooks.send_to_peer = [](PeerId, const PeerMessage&) {};
   restart({1, 3});
   heal();
+  ASSERT_TRUE(waits_for_the_word({1, 3}));
   ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && machines(3).is_voting(); }));
   ASSERT_EQ(report(1).view, first.view);
 
@@ -414,6 +415,7 @@ TEST_F(ViewChanges, NorDoesOneThatHasCaughtUpSince) {
   restart({1, 3});
   heal();
   drop([](Seat, Seat, const PeerMessage& message) { return is<Progress>(message); });
+  ASSERT_TRUE(waits_for_the_word({1, 3}));
   ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && report(1).executed == missed; }));
 
   leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));
@@ -448,6 +450,7 @@ TEST_F(ViewChanges, AReplicaWhoseReplayStopsShortOfItsEpochPreparesNoRival) {
   ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
   disk.repair();
   ASSERT_TRUE(eventually([&] { return report(1).epoch == first.block.epoch; }));
+  ASSERT_TRUE(waits_for_the_word({1}));
   stage().run_for(200ms);
 
   leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));

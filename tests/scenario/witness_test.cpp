@@ -131,6 +131,8 @@ TEST_F(Witnessed, ACopyThatComesLateStopsAResumedReplica) {
   for (auto& [files, old] : backup) files->copy_from(old);
   for (const Seat seat : {0, 1}) machines(seat).boot_all_but(*witnesses(seat).back());
   machines(3).boot_all_but(*machines(3).incumbent()->host);
+  // The operators are mistaken.
+  ASSERT_TRUE(waits_for_the_word({0, 1}));
   ASSERT_TRUE(eventually([&] { return machines(0).is_voting() && machines(1).is_voting(); }));
   for (const Seat seat : {0, 1}) machines(seat).boot();
   stage().run_for(3s);
@@ -218,6 +220,7 @@ TEST_F(Witnessed, ThreeSeatsResumeAfterAPowerCutAtAnyMomentOfATransferOrHandover
       cut_all_power();
       for (Seat seat = 0; seat < 3; ++seat) machines(seat).boot_all_but(*witnesses(seat)[seat]);
       pay();
+      ASSERT_TRUE(waits_for_the_word({0, 1, 2}));
       ASSERT_TRUE(is_answered_within(60s)) << world().describe_seats() << stage().failure().value_or("");
       ASSERT_EQ(stage().failure(), std::nullopt);
     }
@@ -311,6 +314,7 @@ TEST_F(Witnessed, AWitnessThatHasLostItsCopyProvesNothing) {
   pay();
   EXPECT_FALSE(is_answered_within(10s));
   hosts[1]->boot();
+  ASSERT_TRUE(waits_for_the_word({0, 1, 2}));
   EXPECT_TRUE(is_answered_within(30s));
   EXPECT_FALSE(hosts[0]->witness().files.names().empty());
 }

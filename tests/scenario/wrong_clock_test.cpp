@@ -123,6 +123,7 @@ TEST_F(WrongClocks, FWardensThatAreDownStopNoOtherSeatFromStartingOrBeingRebuilt
   begin(4, period);
   restart({0, 1, 2, 3});
   machines(3).cut_power();
+  ASSERT_TRUE(waits_for_the_word({0, 1, 2}));
   EXPECT_TRUE(is_rebuilt_twice({0, 1, 2}));
   EXPECT_TRUE(settles());
 }

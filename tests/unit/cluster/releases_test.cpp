@@ -7,8 +7,8 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr Release older{{1, 0, 0}, {2, 2}};
-constexpr Release newer{{1, 1, 0}, {2, 3}};
+constexpr Release older{{1, 0, 0}, {2, 3}};
+constexpr Release newer{{1, 1, 0}, {2, 4}};
 
 SeatSurvey upgraded(Seat seat) {
   const DiskStatus process{.release = newer};
@@ -45,6 +45,11 @@ TEST(Releases, OfEveryProcessCountBeforeTheVersionIsRaised) {
                 HasSubstr("seat 3 is not ready for version 3: " + process + " is of release 1.0.0"));
     EXPECT_EQ(newest_version_of(seat), 2);
   }
+}
+
+TEST(Releases, RunTheLedgersThatTheirLinksImply) {
+  EXPECT_EQ((Release{{0, 3, 0}, {2, 2}}).newest_ledger(), 2);
+  EXPECT_EQ(this_release().newest_ledger(), newest_ledger_version);
 }
 
 TEST(Releases, OfASilentSeatAreUnknownAndOnlyFSeatsMayBeIgnored) {

@@ -20,13 +20,34 @@ struct ViewChanges : testing::Test, Voter {};
 
 TEST_F(ViewChanges, FWishesMoveNobodyAndItTakesAQuorumToLeave) {
   const auto own_wish = [&] { return outlet.sent<Progress>().back().wish; };
+  wish_for(View{1}, f);
+  EXPECT_EQ(own_wish(), View{0});
+  wish_for(View{1}, f + 1);
+  EXPECT_EQ(own_wish(), View{1});
+  EXPECT_TRUE(is_in(View{0}));
+
   const View far{30};
   wish_for(far, f);
   EXPECT_LT(own_wish(), far);
+  EXPECT_TRUE(is_in(View{0}));
+  // One of these is honest, and so has seen a quorum leave for the view before.
   wish_for(far, f + 1);
   EXPECT_EQ(own_wish(), far);
-  EXPECT_TRUE(is_in(View{0}));
+  EXPECT_EQ(ordering->views().view(), far - 1);
   wish_for(far, quorum - 1);
+  EXPECT_EQ(ordering->views().view(), far);
+}
+
+TEST_F(ViewChanges, AWishLeavesOnlyOnceTheViewBeforeIsSaved) {
+  const View far{30};
+  outlet.hold_syncs();
+  wish_for(far, quorum - 1);
+  settle(2 * beat);
+  for (const Progress& sent : outlet.sent<Progress>()) EXPECT_LT(sent.wish, far);
+  EXPECT_LT(ordering->views().view(), far);
+  outlet.sync();
+  settle(1ms);
+  EXPECT_GE(outlet.sent<Progress>().back().wish, far);
   EXPECT_EQ(ordering->views().view(), far);
 }
 
