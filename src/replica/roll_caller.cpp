@@ -81,6 +81,9 @@ Time RollCaller::ask(Call& call, Ordering& ordering) {
     call.ask_at = now + beat;
     peers_.send_where([&](const Lease& lease) { return ordering.terms().has_member(lease); }, question);
   }
+  // Those that call at the same time get their first answers meanwhile, so that one change of view serves
+  // all.
+  if (question.wanted == View{}) call.complain_at = now + 3 * beat;
   if (views.view() >= question.wanted || views.has_complained()) return call.ask_at;
   // One view a beat, since a liar may have named one that is never reached.
   if (now >= call.complain_at) {

@@ -271,6 +271,7 @@ TEST_F(WitnessHosts, TheNamedStepNeedsNoDeadHostToBeReplaced) {
   ASSERT_NO_FATAL_FAILURE(cut_the_power_after_a_rebuild_without_one_host());
   ASSERT_TRUE(eventually([&] { return says(0, "witness_down", "keelhold confirm-disks --seat 0"); }));
   machines(0).warden()->confirm_disks();
+  ASSERT_TRUE(waits_for_the_word({1, 2}));
   EXPECT_TRUE(is_answered_within(20s));
 }
 

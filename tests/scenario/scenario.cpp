@@ -1,6 +1,6 @@
 #include "scenario/scenario.hpp"
 
-#include "scenario/founders.hpp"
+#include "scenario/prompt_word.hpp"
 #include "sim/audit.hpp"
 
 namespace keelhold::sim {
@@ -22,7 +22,7 @@ void Scenario::begin(Seat seats, Duration period, GatewayId gateways) {
 void Scenario::begin(const Plan& plan) {
   prepare(plan);
   const Time end = stage().now() + 1s;
-  vouch_for_founders(world());
+  give_the_word_at_once(world());
   stage().run_for(end - stage().now());
   KEELHOLD_ASSERT(member().is_started() && world().leader() == 0);
 }
@@ -33,7 +33,7 @@ void Scenario::begin_with_doors(Duration period, GatewayId gateways, u64 ring) {
   plan.wardens.doors = 1;
   plan.shape.remembered_calls = ring;
   prepare(plan);
-  vouch_for_founders(world());
+  give_the_word_at_once(world());
   const bool has_started = eventually([&] {
     return std::ranges::all_of(world().members, [](const auto& one) { return one->is_started(); });
   });

@@ -1,5 +1,6 @@
 #include "consensus/view_change.hpp"
 #include "protocol/limits.hpp"
+#include "scenario/prompt_word.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/mutation.hpp"
 
@@ -384,7 +385,7 @@ TEST_F(ViewChanges, AReplicaThatCrashesBetweenVoteAndSendPreparesNoRival) {
   leader.hooks.send_to_peer = [](PeerId, const PeerMessage&) {};
   restart({1, 3});
   heal();
-  ASSERT_TRUE(waits_for_the_word({1, 3}));
+  give_the_word_at_once(world());
   ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && machines(3).is_voting(); }));
   ASSERT_EQ(report(1).view, first.view);
 
@@ -415,7 +416,7 @@ TEST_F(ViewChanges, NorDoesOneThatHasCaughtUpSince) {
   restart({1, 3});
   heal();
   drop([](Seat, Seat, const PeerMessage& message) { return is<Progress>(message); });
-  ASSERT_TRUE(waits_for_the_word({1, 3}));
+  give_the_word_at_once(world());
   ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && report(1).executed == missed; }));
 
   leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));

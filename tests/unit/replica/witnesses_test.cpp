@@ -41,12 +41,16 @@ struct ReplicasWitnesses : testing::Test, WitnessLinks {
   }
 
   // What a process with these votes reports as its lease ends, if no witness is up.
-  Bytes final_copy_of(const VotePiece& votes) {
+  Bytes final_copy_of(const VotePiece& votes, bool is_sure = true) {
     WitnessHello ending = hello;
     ending.lease.terms.starts = scheduler.now() - 20s;
     ending.lease.terms.expires = scheduler.now() + 1s;
     Witnesses predecessor{runtime, *this};
-    predecessor.start(ending, std::vector<WitnessContact>(4), votes, true);
+    predecessor.start(ending, std::vector<WitnessContact>(4), votes, is_sure);
+    for (const std::size_t index : {0, 1, 2}) {
+      predecessor.on_message(index, ShownCopy{{Bytes{}}});
+      predecessor.on_down(index);
+    }
     predecessor.poll(0);
     return predecessor.final_copy().value();
   }
@@ -89,6 +93,27 @@ struct ReplicasWitnesses : testing::Test, WitnessLinks {
   LogMark last_mark = 0;
   LogMark log_synced = 0;
 };
+
+TEST_F(ReplicasWitnesses, AProcessIsSureOnceAllButOneShowMarksAndOnlyThenLeavesAny) {
+  const ShownCopy marked{{Bytes{}}, {true}};
+  start(false);
+  for (const std::size_t index : {0, 1}) witnesses.on_message(index, marked);
+  show(2, {VotePiece{}});
+  EXPECT_FALSE(witnesses.is_sure());
+  EXPECT_FALSE(sent[2].at(0).is_sure.value);
+  witnesses.on_message(3, marked);
+  EXPECT_TRUE(witnesses.is_sure());
+  answer(2);
+  EXPECT_TRUE(sent[2].at(1).is_sure.value);
+}
+
+TEST_F(ReplicasWitnesses, AFinalCopyMakesAProcessSureOnlyIfItsWriterWas) {
+  start(false);
+  witnesses.on_predecessors_final_copy(final_copy_of({}, false));
+  EXPECT_FALSE(witnesses.is_sure());
+  witnesses.on_predecessors_final_copy(final_copy_of({}, true));
+  EXPECT_TRUE(witnesses.is_sure());
+}
 
 TEST_F(ReplicasWitnesses, ARecordGoesAsADeltaToTwoAndCountsOnceBothHaveIt) {
   start_and_write_to_all();

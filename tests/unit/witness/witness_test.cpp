@@ -76,6 +76,24 @@ struct OneWitness : testing::Test, WitnessCallers {
   CallerId last_caller = 0;
 };
 
+TEST_F(OneWitness, ShowsAMarkOnlyOfASureWriterAndOnlyUntilItRestarts) {
+  const auto is_marked = [&](u64 incarnation) {
+    return std::get<ShownCopy>(told[call(incarnation)].at(0)).is_marked.value;
+  };
+  const StorePiece plain{.serial = 1, .piece = {1}};
+  const StorePiece sure{.serial = 1, .piece = {1}, .is_sure = {true}};
+  ASSERT_TRUE(stores(call(1), plain));
+  EXPECT_FALSE(is_marked(1));
+  ASSERT_TRUE(stores(call(1), sure));
+  ASSERT_TRUE(stores(call(1), plain));
+  EXPECT_TRUE(is_marked(1));
+  restart();
+  EXPECT_FALSE(is_marked(1));
+  ASSERT_TRUE(stores(call(1), sure));
+  ASSERT_TRUE(stores(call(4), plain));
+  EXPECT_FALSE(is_marked(4));
+}
+
 TEST_F(OneWitness, ShowsAfterAPowerCutAllThatItHasAnsweredFor) {
   const CallerId caller = call(2);
   ASSERT_EQ(shown_to(caller), Pieces{});

@@ -4,9 +4,9 @@
 
 namespace keelhold::sim {
 
-// The founders' roll call would end in a later view, under any leader. Scripts need to know who leads, so
-// each founder gets the operators' word as soon as it calls. Returns once all vote, or after a second.
-inline void vouch_for_founders(World& world) {
+// A roll call ends in a later view, and so may the wait for its alarm. For a script that needs the view to
+// stay, each replica gets the operators' word as soon as it calls. Returns once all vote, or after a second.
+inline void give_the_word_at_once(World& world) {
   const auto votes = [](const auto& seat) {
     const auto room = seat->incumbent();
     Process* process = room ? room->process() : nullptr;
