@@ -578,8 +578,10 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
                           *disk.missing_block));
       }
       if (disk.unfit_seats > faults_ && has_stood_still()) {
-        alarm("votes_lost", fmt::format("the cluster has stopped: {} seats have lost votes, and it bears {}",
-                                        disk.unfit_seats, faults_));
+        alarm("votes_lost",
+              fmt::format("the cluster has stopped: {} seats have lost votes, and it bears {}. Wipe nothing, "
+                          "and put a true disk back, or run `keelhold recover` on all seats' disks",
+                          disk.unfit_seats, faults_));
       }
     }
   }
@@ -588,7 +590,8 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
           fmt::format("the warden has no disk of incarnation {}, which fills the seat", state_.seated));
     if (has_stood_still())
       alarm("votes_lost",
-            "the cluster has stopped, and this seat's votes are lost with its warden's latest state");
+            "the cluster has stopped, and this seat's votes are lost with its warden's latest state. If that "
+            "lasts with every seat up, wipe nothing, and run `keelhold recover` on all seats' disks");
   }
   for (const ReplicaDisk& replica : state_.replicas) {
     if (!replica.passed_by || now < replica.passed_at + schedule_.slack()) continue;

@@ -49,14 +49,14 @@ void AgreementWatch::note_stolen(const Lease& lease) {
   if (lease.terms.role == Role::replica) note_spoiled(lease.terms.seat, lease.terms.incarnation);
 }
 
-void AgreementWatch::note_restored(Seat seat, Incarnation incarnation, bool is_gone) {
+void AgreementWatch::note_restored(Seat seat, Incarnation incarnation) {
   const Voter voter{seat, incarnation};
   std::erase_if(committed_, [&](const auto& one) { return one.first.first == voter; });
-  if (is_gone) gone_.insert(voter);
+  restored_.insert(voter);
 }
 
 void AgreementWatch::note_wiped(Seat seat, Incarnation incarnation) {
-  if (gone_.contains({seat, incarnation})) return;
+  if (restored_.contains({seat, incarnation})) return;
   if (on_wiped) on_wiped(seat, incarnation);
   wiped_.insert({seat, incarnation});
   check_roster();
@@ -133,6 +133,7 @@ void AgreementWatch::on_commit(const Lease& sender, const Ballot& ballot) {
     stage_.fail("{} commits block {} without a quorum of prepares", name_of(sender), ballot.height);
   }
   if (is_quorum(votes.commits)) decided_.try_emplace({ballot.epoch, ballot.height}, ballot);
+  restored_.erase({sender.terms.seat, sender.terms.incarnation});
   View& latest = committed_[{{sender.terms.seat, sender.terms.incarnation}, ballot.epoch}][ballot.height];
   latest = std::max(latest, ballot.view);
 }

@@ -32,7 +32,7 @@ class AgreementWatch {
   // The incarnation may have forgotten votes. What it attests must still be right.
   void note_spoiled(Seat seat, Incarnation incarnation) { forgetful_.insert({seat, incarnation}); }
   // Its disk is set back, perhaps to before it was made. It may lack locks, but must still never vote twice.
-  void note_restored(Seat seat, Incarnation incarnation, bool is_gone);
+  void note_restored(Seat seat, Incarnation incarnation);
   // Rule 3: from now on the incarnation must never fill its seat.
   void note_wiped(Seat seat, Incarnation incarnation);
   std::function<void(Seat, Incarnation)> on_wiped;
@@ -72,7 +72,7 @@ class AgreementWatch {
   std::set<PublicKey> stolen_;
   std::set<Voter> forgetful_;
   std::set<Voter> wiped_;
-  std::set<Voter> gone_;  // an old warden may make these again, and wipe what it has made
+  std::set<Voter> restored_;  // until they vote again, their disks have nothing that a wipe could lose
   std::map<Height, BlockHeader> headers_;
   std::map<Epoch, Roster> rosters_;
   std::unordered_set<Digest, DigestHash> listed_;  // batches, in honest replicas' summaries

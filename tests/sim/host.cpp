@@ -89,10 +89,8 @@ MachineSnapshot Host::snapshot() {
   for (Slot& slot : slots_) {
     parts.push_back(back_up(slot.disk.files));
     parts.emplace_back([this, &present = slot.disk.last_lease, old = slot.disk.last_lease] {
-      if (present && role_ == Role::replica) {
-        stage_.watch.note_restored(present->terms.seat, present->terms.incarnation,
-                                   !old || old->terms.incarnation != present->terms.incarnation);
-      }
+      if (present && role_ == Role::replica)
+        stage_.watch.note_restored(present->terms.seat, present->terms.incarnation);
       present = old;
     });
   }

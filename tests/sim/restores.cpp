@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <regex>
+
 #include "sim/disaster.hpp"
 #include "warden/schedule.hpp"
 
@@ -9,6 +11,13 @@ namespace keelhold::sim {
 namespace {
 
 constexpr u64 seed_salt = 0x726573746f7265;
+
+// The one that a refusal names as furthest ahead.
+std::optional<Seat> seat_to_trust(const std::string& refusal) {
+  std::smatch found;
+  if (!std::regex_search(refusal, found, std::regex(R"(seats \{(\d+).* --trust-seat)"))) return std::nullopt;
+  return static_cast<Seat>(std::stoi(found[1]));
+}
 
 }  // namespace
 
@@ -106,20 +115,26 @@ void Restores::forget_seats_that_vote() {
   stage_.count("restored seats that voted again in the storm", std::erase_if(old_, votes));
 }
 
-void Restores::recover_as_the_alarms_say() {
+bool Restores::is_recovery_asked_for() const {
   const auto names_it = [](const Alarm& alarm) {
     return alarm.detail.find("keelhold recover") != std::string::npos;
   };
-  if (std::ranges::none_of(world_.seats, [&](const auto& seat) { return seat->has_alarm(names_it); }))
-    return stage_.fail("the cluster stays stopped, and no alarm names a step{}", world_.describe_seats());
+  return std::ranges::any_of(world_.seats, [&](const auto& seat) { return seat->has_alarm(names_it); });
+}
+
+void Restores::recover() {
   const Wreck wreck{.disks = copy_disks(world_, random_), .witnesses = copy_witnesses(world_)};
+  SalvageOrders orders{.disks = wreck.survivors(), .opening_keys = stage_.keys.gateway_keys()};
   std::vector<Entry> journal;
-  const auto checked =
-      salvage_journal(stage_, {.disks = wreck.survivors(), .opening_keys = stage_.keys.gateway_keys()},
-                      journal)
-          .and_then([&](const Salvaged& /*salvaged*/) {
-            return check_record(world_.plan.shape.opening, world_.record, journal);
-          });
+  auto salvaged = salvage_journal(stage_, orders, journal);
+  if (!salvaged && (orders.trusted = seat_to_trust(salvaged.error().message))) {
+    stage_.count("recoveries on trust");
+    journal.clear();
+    salvaged = salvage_journal(stage_, orders, journal);
+  }
+  const auto checked = salvaged.and_then([&](const Salvaged& /*kept*/) {
+    return check_record(world_.plan.shape.opening, world_.record, journal);
+  });
   if (!checked) stage_.fail("after `recover`: {}{}", checked.error().message, world_.describe_seats());
   stage_.count("runs that ended in `recover`");
 }

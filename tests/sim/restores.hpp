@@ -16,8 +16,10 @@ class Restores {
   void calm() { storming_ = false; }
   // Only then may the cluster stay stopped.
   bool has_exceeded_f() const { return has_exceeded_f_; }
-  // Takes the step that an alarm names, and fails the run unless that keeps all that any gateway was told.
-  void recover_as_the_alarms_say();
+  bool is_recovery_asked_for() const;
+  // Runs `recover`, with any flag that it asks for, and fails the run unless that keeps all that gateways
+  // were told.
+  void recover();
 
  private:
   struct OldSeat {

@@ -230,7 +230,8 @@ RunResult run_restores(u64 seed, Verbosity verbosity) {
   const auto serves = [&] { return is_answered(world, calm_since); };
   while (!stage.failure() && !serves() && stage.now() < calm_since + answer_limit) stage.run_for(step);
   if (!stage.failure() && !serves() && restores.has_exceeded_f()) {
-    restores.recover_as_the_alarms_say();
+    expect(world, "no alarm names a step", answer_limit, [&] { return restores.is_recovery_asked_for(); });
+    restores.recover();
   } else {
     expect(world, "a request is unanswered", step, serves);
     expect(world, "a seat does not vote again", rebuild_limit,
