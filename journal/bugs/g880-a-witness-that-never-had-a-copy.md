@@ -17,6 +17,7 @@ Replacing the dead host did not help. Nothing was lost.
 | Each copy names the witnesses that have been written | The seat resumes without the dead witness, whose copy still says that the third was never written. If that one returns while the first is away and the third has lost its file, an old disk forgets votes |
 | The log names them | An old disk has the old list |
 | Seat no successor that lacks a witness | One dead spare would stop the smallest plan's rebuilds |
+| Let a replica with too few copies be unsure, and call the roll | A roll call trusts f+1 sure seats, which is safe only while none is hostile. An old disk beside one lost copy and a hostile seat waits today, and could then lose a transfer. Asking 2f+1 instead gains nothing, since those can rebuild the seat |
 | Use the witness of the replica's own host | It is set back together with the replica's disk |
 
 **The fix to try.** The witness must prove that it has never had a copy. Its directory gets a random id, and a record of the latest incarnation that it has stored, and loses the id with that record.

@@ -6,6 +6,11 @@
 
 **Cause.** A disk is called old if a copy names a later block than its log has. The waiting process logs its peers' blocks, so the next one finds no such gap. Votes that only the lost witnesses had are still missing.
 
-**Open.** No fix was tried. The next to try is to note the finding on the disk, until enough copies have been read. The runbook says never to confirm such a disk.
+**Fix.** Before a process that has not read its witnesses logs a block or installs a checkpoint, it notes in `resumed-at` how far the disk had come. Later processes compare the copies with that.
+The file is removed before the first vote.
 
-**Test.** `WitnessHosts.ADiskIsStillCalledOldAfterARestart` is expected to fail.
+**Rejected.** Noting the finding itself. The blocks can come before the last witness answers, and a restart between the two would hide it still.
+
+**Cost.** A few syncs, in a restart whose peers are quicker than its witnesses. No stored record changes. If the file is unreadable or damaged, the log's word counts, as before.
+
+**Test.** `WitnessHosts.ADiskIsStillCalledOldAfterARestart`, and the mutant `witness-old-disk-forgotten`.

@@ -18,6 +18,8 @@ Expected<> check_is_waiting(const WardenStatus& status) {
     return {};
   if (const auto& replica = status.incumbent.replica; replica && replica->disk.is_known_old)
     return failure("a witness shows that the disk of seat {} is old: follow its alarms", status.seat);
+  if (const auto& replica = status.incumbent.replica; replica && replica->disk.roll_call.value)
+    return failure("other seats show that seat {} was restored or set back: follow its alarms", status.seat);
   return failure("no replica of seat {} is waiting for this, so nothing was done: follow its alarms",
                  status.seat);
 }

@@ -68,6 +68,7 @@ class Agreement {
   Height accepted() const;
   bool has_accepted_any() const { return accepted_ > context_.terms.start; }
   std::vector<Lock> locks() const;
+  const Reservation& reservation() const { return reservation_; }
 
  private:
   struct CommitVote {

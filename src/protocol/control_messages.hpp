@@ -99,6 +99,7 @@ struct RollCallReport {
   Duration waited{};
   std::vector<Seat> absent;
   std::vector<Seat> ahead;  // these have executed blocks that the replica can neither verify nor find locked
+  bool is_restored = false;  // a lock holds a vote of this seat's that its disks know nothing of
 
   bool names_a_seat() const { return !absent.empty() || !ahead.empty(); }
 };
@@ -120,7 +121,7 @@ struct DiskReport {
   Since<3, std::optional<RollCallReport>> roll_call;  // while that keeps it from voting
 
   // DisksAreTrue would let it go on.
-  bool awaits_confirmation() const { return (lacks_copies && !is_known_old) || roll_call.value; }
+  bool awaits_confirmation() const { return roll_call.value ? !roll_call.value->is_restored : lacks_copies && !is_known_old; }
 };
 
 struct ReplicaReport {

@@ -121,6 +121,7 @@ bool Joining::start_witnesses(const Grant& grant, const Log::Votes* logged) {
   }
   witnesses_.start({lease, first_key_}, contacts, logged != nullptr ? piece_of(*logged) : VotePiece{},
                    is_first_process);
+  if (logged != nullptr) witnesses_.on_resume_point(log_.resume_point().read(logged->start.executed));
   return true;
 }
 
@@ -160,6 +161,7 @@ void Joining::on_new_state() {
 void Joining::on_installed(StateMachine checkpoint) {
   if (state() && checkpoint.height() <= state()->height()) return;
   process_.runtime.info("installed checkpoint {}", checkpoint.height());
+  keep_resume_point();
   marker_.on_jump();
   pipeline_.jump_to(std::move(checkpoint));
   on_new_state();
@@ -167,7 +169,13 @@ void Joining::on_installed(StateMachine checkpoint) {
   state_logged_ = log_.last_mark();
 }
 
+void Joining::keep_resume_point() {
+  if (is_unfit() || witnesses_.has_read()) return;
+  if (const Expected<> kept = log_.resume_point().keep(); !kept) process_.runtime.halt(kept.error());
+}
+
 void Joining::on_executed(bool is_checkpoint) {
+  keep_resume_point();
   restore_votes();
   tell_witnesses_of_state();
   if (is_checkpoint) start_log_file();
@@ -214,6 +222,7 @@ void Joining::catch_up() {
   if (!log_.is_synced(state_logged_) || fetcher_.is_busy() || !witnesses_.is_ready()) return;
   const bool is_near = peers_.executed() <= state()->height() + caught_up_within_blocks;
   if (!is_near && catch_up_.stuck_for() <= longest_wait_to_catch_up) return;
+  if (const Expected<> gone = log_.resume_point().forget(); !gone) return process_.runtime.halt(gone.error());
   enter(Joined{});
   epochs_.start_voting(first_key_);
 }

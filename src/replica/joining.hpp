@@ -82,6 +82,7 @@ class Joining {
   bool start_witnesses(const Grant& grant, const Log::Votes* logged);
   void on_new_state();
   void on_installed(StateMachine checkpoint);
+  void keep_resume_point();
   void restore_votes();
   void catch_up();
   void lose_memory(std::string_view reason);

@@ -129,6 +129,14 @@ std::optional<std::vector<Lock>> RollCall::outcome(View view, const BlockChain& 
   return added;
 }
 
+bool RollCall::shows_own_vote_after(const Reservation& latest) const {
+  return std::ranges::any_of(joined_with({}), [&](const auto& entry) {
+    const Lock& lock = entry.second;
+    return Reservation{terms_.epoch, lock.view, lock.block.height} > latest &&
+           std::ranges::count(lock.prepares, process_.seat(), &Endorsement::seat) > 0;
+  });
+}
+
 RollCallReport RollCall::report(View view, const BlockChain& executed, const std::vector<Lock>& own) const {
   const Time now = process_.now();
   const Locks locks = joined_with(own);

@@ -24,6 +24,8 @@ class RollCall {
   std::optional<std::vector<Lock>> outcome(View view, const BlockChain& executed,
                                            const std::vector<Lock>& own) const;
   RollCallReport report(View view, const BlockChain& executed, const std::vector<Lock>& own) const;
+  // A lock that was shown holds a vote of this seat's, which came after that reservation.
+  bool shows_own_vote_after(const Reservation& latest) const;
 
  private:
   using Locks = std::map<Height, Lock>;

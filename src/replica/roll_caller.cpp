@@ -107,6 +107,7 @@ std::optional<RollCallReport> RollCaller::report() const {
   if (found == calls_.end()) return RollCallReport{};
   RollCallReport report =
       found->second.roll.report(ordering.views().view(), executed(), ordering.agreement().locks());
+  report.is_restored = found->second.roll.shows_own_vote_after(ordering.agreement().reservation());
   // A seat that has left the epoch gives no answer.
   for (const Seat seat : report.absent) {
     const auto is_ahead = [&](const auto& peer) {

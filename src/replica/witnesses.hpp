@@ -33,6 +33,8 @@ class Witnesses {
   void start(WitnessHello hello, const std::vector<WitnessContact>& contacts, const VotePiece& logged,
              bool is_first_process);
 
+  // The log's blocks beyond this one were added by processes that had not read their witnesses.
+  void on_resume_point(Height height) { logged_height_ = height; }
   // Where the witnesses of the seat's hosts are now. A replaced host is a witness that has lost its files.
   void on_contacts(const std::vector<WitnessContact>& contacts);
   // The final_copy() of the process just before this one, by the word of the host's agent.
@@ -56,6 +58,7 @@ class Witnesses {
   const VoteCopy& copy() const { return copy_; }
   // Enough copies have been read, and all that they held is written back.
   bool is_ready() const { return has_read_ && !has_news_ && witnessed_serial_ >= written_back_at_; }
+  bool has_read() const { return has_read_; }
   bool is_sure() const { return is_sure_; }
   // Every vote's record up to this mark of the core's is witnessed.
   LogMark witnessed() const { return witnessed_mark_; }

@@ -5,6 +5,7 @@
 
 #include "storage/bad_files.hpp"
 #include "storage/log_format.hpp"
+#include "storage/resume_point.hpp"
 
 namespace keelhold {
 
@@ -88,6 +89,7 @@ class Log {
   void drop_through(Height height, std::optional<Height> unproven = {});
 
   void on_read_failed(const StoredBlock& stored, const Error& error);
+  ResumePoint& resume_point() { return resume_point_; }
   BadFiles& bad_files() { return bad_files_; }
   const BadFiles& bad_files() const { return bad_files_; }
 
@@ -122,6 +124,7 @@ class Log {
   Runtime& runtime_;
   Files& files_;
   BadFiles bad_files_{runtime_, files_};
+  ResumePoint resume_point_{files_};
   std::deque<std::shared_ptr<Handle>> handles_;
   u64 kept_through_ = 0;            // no file up to this number is removed
   std::deque<StoredBlock> blocks_;  // by increasing height, with gaps for damage and installed checkpoints

@@ -24,17 +24,22 @@ const RollCallReport* overdue_roll_call(const ReplicaReport* report) {
 }
 
 void add_roll_call_alarm(std::vector<Alarm>& alarms, Seat own, const RollCallReport& call) {
-  std::string detail =
-      "the replica cannot tell whether its seat was restored from a snapshot, so it does not vote";
+  std::string detail = call.is_restored
+                           ? "the replica has forgotten votes, since its seat was restored or set back"
+                           : "the replica cannot tell whether its seat was restored from a snapshot";
+  detail += ", so it does not vote";
   if (!call.absent.empty()) detail += " until it has heard from " + names_of(call.absent);
   if (!call.ahead.empty())
     detail += fmt::format(". There are blocks at {} that too few others can prove", names_of(call.ahead));
-  detail += fmt::format(
-      ". Wipe nothing, and bring every seat back. If you cannot, and no machine of this seat has been "
-      "restored "
-      "or set back, run `keelhold confirm-disks --seat {}`. If one may have been, or this lasts with every "
-      "seat up, run `keelhold recover` on all seats' disks",
-      own);
+  detail += ". Wipe nothing, and bring back every replica that you can. If that is not enough, ";
+  detail += call.is_restored ? "the seats that were not restored must confirm their disks"
+                             : fmt::format(
+                                   "and no machine of this seat has been restored or set back, run `keelhold "
+                                   "confirm-disks --seat {}`",
+                                   own);
+  detail +=
+      ". If the cluster stays stopped once every such seat has done so, run `keelhold recover` on all seats' "
+      "disks";
   alarms.push_back({"seats_awaited", std::move(detail)});
 }
 

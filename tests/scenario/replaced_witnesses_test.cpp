@@ -87,17 +87,17 @@ class WitnessHosts : public Scenario {
   }
 
   // Seat 3 is dead. Of seat 0's three witnesses, one has never had a copy, and one does not come back.
-  void cut_the_power_after_a_rebuild_without_one_host() {
+  void cut_the_power_after_a_rebuild_without_one_host(const std::vector<Seat>& seats = {0, 1, 2}) {
     host(0, 2).keep_down(true);
     rebuild(0);
     ASSERT_TRUE(eventually([&] { return seated(0) > first_incarnation && machines(0).is_voting(); }));
     machines(3).cut_power();
     pay();
     ASSERT_TRUE(is_answered_within(10s));
-    for (const Seat seat : {0, 1, 2}) machines(seat).cut_power();
+    for (const Seat seat : seats) machines(seat).cut_power();
     host(0, 0).keep_down(true);
     host(0, 2).keep_down(false);
-    for (const Seat seat : {0, 1, 2}) machines(seat).boot();
+    for (const Seat seat : seats) machines(seat).boot();
     pay();
   }
 
@@ -244,7 +244,6 @@ TEST_F(WitnessHosts, ADiskIsStillCalledOldAfterARestart) {
   restore_disks_that_the_last_witness_shows_to_be_old();
   ASSERT_TRUE(eventually([&] { return says(0, "witness_down", "is old"); }));
   restart_the_replicas_agents();
-  const KnownBug known("W911");
   EXPECT_FALSE(eventually([&] { return says(0, "witness_down", "confirm-disks"); }, 20s));
 }
 
@@ -261,7 +260,7 @@ TEST_F(WitnessHosts, NoWordCountsForADiskThatTheLastWitnessShowsToBeOld) {
 
 TEST_F(WitnessHosts, OneThatIsDeadStopsNoSeatThoughAnotherNeverHadACopy) {
   ASSERT_NO_FATAL_FAILURE(begin_with_the_smallest_plan());
-  ASSERT_NO_FATAL_FAILURE(cut_the_power_after_a_rebuild_without_one_host());
+  ASSERT_NO_FATAL_FAILURE(cut_the_power_after_a_rebuild_without_one_host({0}));
   const KnownBug known("G880");
   EXPECT_TRUE(is_answered_within(20s));
 }

@@ -187,7 +187,8 @@ struct CallingReplicas : testing::Test, LoneReplica {
 
 TEST_F(CallingReplicas, CastNoVoteButEnterViews) {
   lose_the_marks();
-  propose(Height{1});
+  execute({keys.request(0, {MakeTransfer{0, 1, 1}})});
+  propose(Height{1} + limits::pipeline_depth);  // beyond the last process's reservation
   wish_for(View{2});
   EXPECT_EQ(replica->report().view, View{2});
   EXPECT_EQ(replica->phase(), ReplicaPhase::catching_up);
@@ -250,6 +251,21 @@ TEST_F(CallingReplicas, TakeTheOperatorsWordOnlyForTheirOwnProcess) {
   EXPECT_EQ(replica->phase(), ReplicaPhase::voting);
   resume();
   EXPECT_EQ(replica->phase(), ReplicaPhase::catching_up);
+}
+
+TEST_F(CallingReplicas, RefuseTheWordIfALockHoldsAVoteThatTheyHaveForgotten) {
+  const auto takes_the_word = [&](Height height, Seat voter) {
+    lose_the_marks();
+    Lock lock = lock_on(*this, {}, {.height = height});
+    lock.prepares[1] = endorse(member(voter), ballot_of({}, lock.block));
+    deliver(member(0), RollAnswer{.memory = Memory::sure});
+    deliver(member(0), RollAnswer{.memory = Memory::sure, .view = {1}, .locks = {lock}});
+    return replica->report().disk.awaits_confirmation();
+  };
+  const Height reserved{limits::pipeline_depth};
+  EXPECT_FALSE(takes_the_word(reserved + 1, own_seat));
+  EXPECT_TRUE(takes_the_word(reserved, own_seat));
+  EXPECT_TRUE(takes_the_word(reserved + 1, 2));
 }
 
 TEST_F(CallingReplicas, AreAnsweredOnlyFromAViewThatIsSaved) {
