@@ -125,7 +125,7 @@ def test_two_old_disks_lose_no_transfer(site, agents):
 
 
 def test_a_host_that_boots_late_with_the_true_votes_is_heeded(site):
-    """W110. Two whole seats are restored from a backup, but for one spare host each, which boots after their replicas vote."""
+    """W110. Two whole seats are restored from a backup, but for one spare host each, which boots after their replicas vote on a false word."""
     cluster = site.cluster
     third_vote = site.host_of_replica(3)
     site.power_off(site.machines(3))
@@ -140,6 +140,7 @@ def test_a_host_that_boots_late_with_the_true_votes_is_heeded(site):
     site.power_off(site.machines(0, 1, 2))
     restore()
     site.boot(rest + [home for home in site.machines(3) if home != third_vote])
+    cluster.confirm_disks_when_asked(absent=[2, 3])
     wait_until("both replicas vote", lambda: all(seat["voting"] for seat in cluster.seats()[:2]))
     site.boot(spare)
     time.sleep(5)
@@ -200,6 +201,8 @@ def test_after_real_power_cuts_under_load_the_cluster_resumes_with_f_seats_dead(
         drive.cut_power(lambda: site.power_off(everything))
         restore()
         site.boot([home for home in everything if home not in site.machines(*dead)])
+        if dead:
+            cluster.confirm_disks_when_asked(absent=dead)
         cluster.wait_for_progress(500)
         load.finish(all_answered=False)
         site.boot(everything)

@@ -931,6 +931,23 @@ class Run:
         self.say(f"serves after {(self.now_us() - began) / 1e6:.1f} s")
         return True
 
+    def confirm_disks_when_asked(self, seats):
+        """After a power cut with a seat missing, nothing is answered until the operators do as seats_awaited says."""
+        began, deadline, due = self.now_us(), time.monotonic() + args.patience, set(seats) - set(self.hostile)
+        while due - self.raising("seats_awaited"):
+            if time.monotonic() > deadline:
+                return self.broke("no alarm", f"not all of seats {sorted(due)} raise seats_awaited; the alarms are {sorted(self.alarms())}")
+            time.sleep(0.5)
+        self.silences.append((began, self.now_us()))
+        self.confirm_disks(due)
+
+    def raising(self, name):
+        return {seat["seat"] for seat in self.status().get("seats", []) for alarm in seat.get("alarms", []) if alarm["name"] == name}
+
+    def confirm_disks(self, seats):
+        for seat in seats:
+            self.counts["disks confirmed"] += self.keelhold("confirm-disks", "--seat", seat).returncode == 0
+
     def roll_back(self, _):
         """Any number of replicas' disks come back old, each from a moment of its own. The cluster must go on unaided, or
         raise batches_lost and go on once true disks are put back, one seat at a time, as the runbook says."""
@@ -982,6 +999,7 @@ class Run:
             back = self.undo.pop_all()
         self.take_down(self.hosts(seats) + dead)
         back.close()
+        self.confirm_disks_when_asked([seat for seat in self.seats if seat not in seats])
         self.serves_again()
         return f"and {[u.name for u in dead]} stay down after a time while all seats are down"
 

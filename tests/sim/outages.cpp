@@ -1,7 +1,6 @@
 #include "sim/outages.hpp"
 
 #include "warden/schedule.hpp"
-#include "witness/witness.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -84,28 +83,14 @@ void Outages::calm() {
   if (!bereft_.empty()) stage_.scheduler.after(2 * operators_pause, [this] { follow_runbook(); });
 }
 
-// Its replica has been restarted, and only one of its witnesses has a copy to show. One dead host is enough for
-// that, if another witness was cut off for all of the replica's life.
-bool Outages::lacks_copies(SeatMachines& seat) const {
-  const std::optional<SeatMachines::Room> room = seat.incumbent();
-  if (!room || seat.is_voting()) return false;
-  const Incarnation voter = room->disk().last_lease.value().terms.incarnation;
-  return std::ranges::count_if(seat.witnesses(), [&](Host* host) {
-           const auto owners = find_copy_owners(stage_.cluster(), seat.seat(), host->witness().files);
-           return !host->is_kept_down() && std::ranges::any_of(owners, [&](const CopyOwner& owner) {
-             return owner.voter.incarnation == voter;
-           });
-         }) < static_cast<std::ptrdiff_t>(WitnessLimits::write_quorum);
-}
-
 // Such a replica cannot know its votes. Only if that puts more than f seats out, operators do as its alarm
 // says.
 void Outages::follow_runbook() {
   const auto out = std::ranges::count_if(
-      world_.seats, [&](const auto& seat) { return world_.is_faulty(seat->seat()) || lacks_copies(*seat); });
+      world_.seats, [&](const auto& seat) { return world_.is_faulty(seat->seat()) || seat->lacks_copies(); });
   if (std::cmp_less_equal(out, stage_.cluster().f())) return;
   for (const auto& seat : world_.seats) {
-    if (world_.is_faulty(seat->seat()) || !lacks_copies(*seat)) continue;
+    if (world_.is_faulty(seat->seat()) || !seat->lacks_copies()) continue;
     for (Host* host : seat->witnesses()) {
       if (!host->is_kept_down()) continue;
       stage_.note("the operators replace host {}/{}", seat->seat(), host->site() % sites_per_seat);

@@ -25,7 +25,6 @@ class Outages {
 
  private:
   void lose_host();
-  bool lacks_copies(SeatMachines& seat) const;
   void follow_runbook();
   void send_vaults_away();
   void slow_disks();

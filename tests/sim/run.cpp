@@ -28,6 +28,7 @@ constexpr Duration rebuild_limit = 180s;
 constexpr Duration history_limit = 120s;
 constexpr Duration siege_wait_limit = 5s;
 constexpr Duration promised_rebuild_gap = 20min;
+constexpr Duration operators_look = 3s;
 constexpr Duration step = 100ms;
 
 void expect(World& world, std::string_view what, Duration limit, const std::function<bool()>& holds) {
@@ -115,6 +116,24 @@ void await_renewal(World& world, Renewal& renewal, Duration limit) {
   }
 }
 
+// As the runbook says under seats_awaited. With every seat back and sound, nobody may need the word.
+void give_the_word_when_asked(World& world) {
+  world.stage.scheduler.after(operators_look, [&world] {
+    give_the_word_when_asked(world);
+    if (std::ranges::none_of(world.seats, &SeatMachines::awaits_seats)) return;
+    const auto is_out = [&](const auto& seat) {
+      return world.is_faulty(seat->seat()) || seat->lacks_copies();
+    };
+    if (std::ranges::none_of(world.seats, is_out)) return;
+    for (const auto& seat : world.seats) {
+      if (!seat->awaits_seats()) continue;
+      world.stage.note("the operators confirm the disks of seat {}", seat->seat());
+      world.stage.count("seats that needed the operators' word");
+      seat->warden()->confirm_disks();
+    }
+  });
+}
+
 void audit(World& world, const Operators& operators, const RecoveryDrills& drills) {
   Stage& stage = world.stage;
   if (stage.failure()) return;
@@ -178,6 +197,7 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   mover.withdraw();
   slow_syncs.calm();
   operators.calm();
+  give_the_word_when_asked(world);
   Roster before;
   for (Seat seat = 0; seat < world.seats.size(); ++seat) before.push_back(stage.watch.seated(seat));
   Renewal renewal(world);

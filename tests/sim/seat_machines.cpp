@@ -193,6 +193,18 @@ bool SeatMachines::is_voting() const {
   return room && room->process() != nullptr && room->process()->is_voting();
 }
 
+bool SeatMachines::lacks_copies() const {
+  const std::optional<Room> room = incumbent();
+  if (!room || is_voting()) return false;
+  const Incarnation voter = room->disk().last_lease.value().terms.incarnation;
+  return std::ranges::count_if(witnesses(), [&](Host* host) {
+           const auto owners = find_copy_owners(stage_.cluster(), seat(), host->witness().files);
+           return !host->is_kept_down() && std::ranges::any_of(owners, [&](const CopyOwner& owner) {
+             return owner.voter.incarnation == voter;
+           });
+         }) < static_cast<std::ptrdiff_t>(WitnessLimits::write_quorum);
+}
+
 bool SeatMachines::has_alarm(const std::function<bool(const Alarm&)>& matches) const {
   return running_ && std::ranges::any_of(running_->warden->status().alarms, matches);
 }

@@ -67,6 +67,9 @@ class SeatMachines final : WardenLinks {
   // The hosts of that incarnation's witnesses, in the order of its list.
   std::vector<Host*> witnesses() const;
   bool is_voting() const;
+  // Its replica has been restarted, and only one of its witnesses has a copy to show. One dead host is enough
+  // for that, if another witness was cut off for all of the replica's life.
+  bool lacks_copies() const;
   bool has_alarm(const std::function<bool(const Alarm&)>& matches) const;
   // Its warden says that its replica waits for absent seats, and asks for the operators' word.
   bool awaits_seats() const;

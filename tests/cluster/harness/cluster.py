@@ -144,6 +144,24 @@ class Cluster:
         wait_until("every seat votes",
                    lambda: all(seat["voting"] and Process.of(seat["pid"]) for seat in self.seats()))
 
+    def see_the_wait(self, absent):
+        """After a power cut from which `absent` have not returned, no other seat votes, and each names them. Returns those seats."""
+        def all_ask():
+            seats = [seat for seat in self.json("status", check=False).get("seats", []) if seat["seat"] in waiting]
+            assert not any(seat["voting"] for seat in seats), "a seat votes without the operators' word"
+            return seats and all(any(asks(seat["seat"], alarm) for alarm in seat["alarms"]) for seat in seats)
+
+        def asks(seat, alarm):
+            words = [f"confirm-disks --seat {seat}", *(f" seat {other}" for other in absent)]
+            return alarm["name"] == "seats_awaited" and all(word in alarm["detail"] for word in words)
+
+        waiting = [seat for seat in range(self.replicas) if seat not in absent]
+        wait_until("every other seat asks for the operators' word", all_ask)
+        return waiting
+
+    def confirm_disks_when_asked(self, absent):
+        self.run("confirm-disks", *(word for seat in self.see_the_wait(absent) for word in ("--seat", seat)))
+
     def prove_that_it_votes(self, seat):
         """Takes no seat's word for it: with f others stopped, nothing settles without this one."""
         self.wait_until_whole()

@@ -1,0 +1,78 @@
+"""Whole seats come back from snapshots under load, with their witnesses, and no confirmed transfer is lost."""
+
+import time
+
+import pytest
+from test_old_disks import Site, stop_for_a_copy
+
+from harness import paused, wait_until
+
+SEVEN = pytest.param(7, marks=pytest.mark.soak)
+
+
+def snapshot(site, groups):
+    """Of all these machines at one moment. Returns what restores each group."""
+    with paused(frozen := site.freeze([home for group in groups for home in group])):
+        stop_for_a_copy(frozen)
+        return [site.back_up(group, group[0].name) for group in groups]
+
+
+def answers_within(cluster, seconds):
+    return "balance" in cluster.json("balance", 0, "--gateway", cluster.shape.spare_gateway(0), "--timeout", seconds, check=False)
+
+
+@pytest.mark.parametrize("replicas", [4, SEVEN])
+def test_2f_restored_seats_wait_for_the_true_ones(new_cluster, request, replicas):
+    """W720. The restored seats and f that were away are a quorum, which lacks the last transfers."""
+    cluster = new_cluster(replicas=replicas)
+    site, f = Site(cluster, request), cluster.f
+    restored, true, away = range(2 * f), range(2 * f, 2 * f + 1), range(2 * f + 1, replicas)
+    load = cluster.start_load()
+    (restore,) = snapshot(site, [site.machines(*restored)])
+    site.power_off(site.machines(*away))
+    cluster.wait_for_progress(200)
+    site.power_off(site.machines(*restored, *true))
+    restore()
+    site.boot(site.machines(*restored, *away))
+    cluster.see_the_wait(absent=true)
+    assert not answers_within(cluster, 2)
+
+    # One seat's word proves no block, so the operators must say that they trust it.
+    site.boot(site.machines(*true))
+    wait_until("an alarm names the step", lambda: any(
+        f"blocks at seat {true[0]}" in alarm["detail"] and "keelhold recover" in alarm["detail"]
+        for seat in cluster.seats() for alarm in seat["alarms"]))
+    load.finish(all_answered=False)
+    site.power_off(site.machines(*range(replicas)))
+    plan = cluster.dir / "cluster.toml"
+    plan.write_text(plan.read_text().replace("one_machine = false", "one_machine = true"))
+    assert "--trust-seat" in cluster.run("recover", check=False).stderr
+    cluster.run("recover", "--trust-seat", true[0])
+    cluster.up()
+    cluster.verify()
+
+
+@pytest.mark.soak
+@pytest.mark.parametrize("replicas", [4, 7])
+@pytest.mark.parametrize("gap_s", [None, 0.5], ids=["wholly", "machine_by_machine"])
+def test_f_restored_seats_catch_up_unaided(new_cluster, request, replicas, gap_s):
+    cluster = new_cluster(replicas=replicas)
+    site, restored = Site(cluster, request), range(cluster.f)
+    load = cluster.start_load()
+    machines = site.machines(*restored)
+    groups = [[home] for home in machines] if gap_s else [machines]
+    restores = snapshot(site, groups)
+    cluster.wait_for_progress(200)
+    for group, restore in zip(groups, restores, strict=True):
+        site.power_off(group)
+        restore()
+        site.boot(group)
+        time.sleep(gap_s or 0)
+    cluster.wait_for_progress()
+    cluster.wait_until_whole()
+    site.power_off(others := site.machines(*range(replicas - cluster.f, replicas)))
+    cluster.wait_for_progress()
+    site.boot(others)
+    load.finish()
+    cluster.wait_until_whole()
+    cluster.verify()
