@@ -243,7 +243,7 @@ inline cut_the_power() {
     held = held | ME.memory
   }
   held = held & EXECUTED | (held & LOCKS(0) -> BATCH : 0);
-  assert(rollbacks > 0 || n == 3 && ON_A_DISK(held) == held); /* THREE_SEATS_RESUME_UNAIDED */
+  assert(rollbacks > 0 || n == 3 && ON_A_DISK(held) == held); /* THREE_SEATS_RESUME */
   assert(ON_A_DISK(held) != held || n == 3) /* AN_OLD_DISK_CATCHES_UP */
 }
 

@@ -83,7 +83,7 @@ groups:
 
       - alert: KeelholdUrgentAlarm
         expr: |
-          keelhold_alarm{name=~"batches_lost|clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|state_unwitnessed|warden_silent"}
+          keelhold_alarm{name=~"batches_lost|clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|seats_awaited|state_unwitnessed|warden_silent"}
           or keelhold_alarm{name="votes_lost"}
             and ignoring (seat, name) (count without (seat, name) (keelhold_alarm{name="votes_lost"} == 1) > keelhold_tolerated_faults)
         for: 1m
@@ -93,7 +93,7 @@ groups:
 
       - alert: KeelholdAlarm
         expr: |
-          keelhold_alarm{name!~"batches_lost|clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|state_unwitnessed|warden_silent", name!="votes_lost",
+          keelhold_alarm{name!~"batches_lost|clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|seats_awaited|state_unwitnessed|warden_silent", name!="votes_lost",
             name!~"disk_slow|link_lossy|replica_lagging|replica_starved|replica_unreached", member=""}
         for: 5m
         labels: {severity: ticket}

@@ -119,6 +119,19 @@ tests:
           - exp_labels: {severity: page, seat: "1", name: votes_lost}
             exp_annotations: {summary: Seat 1 raises votes_lost}
 
+  - name: seats_awaited pages
+    interval: 1m
+    input_series:
+      - *up
+      - *f
+      - {series: 'keelhold_alarm{seat="0",name="seats_awaited"}', values: 1x10}
+    alert_rule_test:
+      - alertname: KeelholdUrgentAlarm
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page, seat: "0", name: seats_awaited}
+            exp_annotations: {summary: Seat 0 raises seats_awaited}
+
   - name: evidence pages at once, and ends an hour after the lease
     interval: 1m
     input_series:

@@ -188,7 +188,6 @@ def test_three_seats_suffice_and_a_late_one_catches_up(network, old_cluster):
         if machine not in late:
             old.apply(machine, handout)
     old.start(without={3})
-    old.cluster.confirm_disks_when_asked(absent=[3])
     old.check_serves_as_before()
     old.cluster.ask([Row(index, 0, "transfer", 0, 1, 1) for index in range(100)])
     for machine in late:

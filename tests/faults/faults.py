@@ -582,6 +582,7 @@ class Run:
         began, before = time.monotonic(), {}
         counts = ["rebuilds"] + ["vault_rebuilds"] * SHORT + ["door_rebuilds"] * (SHORT and args.doors > 0)
         while time.monotonic() < began + args.patience:
+            self.confirm_disks_beside_an_attacker()
             status = self.status()
             for seat in status.get("seats", []):
                 if seat["seat"] in renewed and seat.get("rebuilds") is not None:
@@ -923,6 +924,7 @@ class Run:
         while not any(row[0] > began and row[3] != "resend" for member in self.members for row in member.rows[-50:]):
             if unless and unless in self.alarms():
                 return False
+            self.confirm_disks_beside_an_attacker()
             if time.monotonic() > deadline:
                 (self.out / "stuck.json").write_text(json.dumps(self.status(), indent=1))
                 self.broke("stopped", f"nothing is answered for {args.patience} s; the alarms are {sorted(self.alarms())}")
@@ -940,6 +942,11 @@ class Run:
             time.sleep(0.5)
         self.silences.append((began, self.now_us()))
         self.confirm_disks(due)
+
+    def confirm_disks_beside_an_attacker(self):
+        """After a power cut, a hostile seat that ignores the roll call is as good as missing. Without one, no word is given."""
+        if args.hostile in ("persist", "roam"):
+            self.confirm_disks(self.raising("seats_awaited") - set(self.hostile))
 
     def raising(self, name):
         return {seat["seat"] for seat in self.status().get("seats", []) for alarm in seat.get("alarms", []) if alarm["name"] == name}

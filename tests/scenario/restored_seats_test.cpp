@@ -1,7 +1,6 @@
 // Whole seats come back from snapshots: each replica's disk together with its witnesses' copies. Nobody is
 // hostile, and one true disk exists throughout.
 
-#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -9,29 +8,31 @@ namespace {
 
 class RestoredSeats : public Scenario {
  protected:
-  void back_up_replica(Seat seat) { back_up(machines(seat).incumbent()->disk().files); }
+  void back_up_replica(Seat seat) { backups_.push_back({back_up(machines(seat).incumbent()->disk().files)}); }
 
-  void back_up_seat(Seat seat) {
-    back_up_replica(seat);
-    for (Host* host : machines(seat).witnesses()) back_up(host->witness().files);
-  }
+  void back_up_seat(Seat seat) { std::ranges::copy(machines(seat).snapshot(), std::back_inserter(backups_)); }
 
   void cut_all_power_and_restore() {
     for (const auto& seat : world().seats) seat->cut_power();
-    for (const auto& [files, old] : backups_) files->copy_from(old);
+    restore();
+  }
+
+  void restore() {
+    for (const MachineSnapshot& backup : std::exchange(backups_, {})) backup.restore();
+  }
+
+  void confirm_without(Seat away) {
+    drop([=](Seat from, Seat to, const PeerMessage& /*message*/) { return from == away || to == away; });
+    pay();
+    ASSERT_TRUE(is_answered_within(3s));
   }
 
   bool is_answered_within(Duration limit) {
     return eventually([&] { return member().is_answered(never); }, limit);
   }
 
-  // It outlives TearDown(), which reports what the simulator's watch has seen.
-  std::optional<KnownBug> known_bug;
-
  private:
-  void back_up(MemoryFiles& files) { backups_[&files].copy_from(files); }
-
-  std::map<MemoryFiles*, MemoryFiles> backups_;
+  std::vector<MachineSnapshot> backups_;
 };
 
 TEST_F(RestoredSeats, TwoWaitForTheOnlySeatThatHasAConfirmedTransfer) {
@@ -39,18 +40,50 @@ TEST_F(RestoredSeats, TwoWaitForTheOnlySeatThatHasAConfirmedTransfer) {
   ASSERT_TRUE(settles());
   stage().run_for(2s);
   for (const Seat seat : {0, 1}) back_up_seat(seat);
-  drop([](Seat from, Seat to, const PeerMessage& /*message*/) { return from == 3 || to == 3; });
-  pay();
-  ASSERT_TRUE(is_answered_within(3s));
+  ASSERT_NO_FATAL_FAILURE(confirm_without(3));
   cut_all_power_and_restore();
   heal();
   for (const Seat seat : {0, 1, 3}) machines(seat).boot();
 
-  known_bug.emplace("W720");
   member().read(0);
   EXPECT_FALSE(is_answered_within(30s));
   ASSERT_EQ(stage().failure(), std::nullopt);
+  for (const Seat seat : {0, 1, 3}) EXPECT_TRUE(machines(seat).awaits_seats());
   machines(2).boot();
+  EXPECT_TRUE(settles());
+  EXPECT_TRUE(
+      eventually([&] { return std::ranges::none_of(world().seats, &SeatMachines::awaits_seats); }, 1s));
+}
+
+TEST_F(RestoredSeats, ASureSeatThatMissedTheTransferIsNotEnough) {
+  begin();
+  ASSERT_TRUE(settles());
+  stage().run_for(2s);
+  for (const Seat seat : {0, 1}) back_up_seat(seat);
+  ASSERT_NO_FATAL_FAILURE(confirm_without(3));
+  restore();
+  heal();
+  drop([](Seat from, Seat to, const PeerMessage& /*message*/) { return from == 2 || to == 2; });
+  for (const Seat seat : {0, 1}) machines(seat).boot();
+  member().read(0);
+  EXPECT_FALSE(is_answered_within(30s));
+  heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(RestoredSeats, OneFromBeforeItsHandoverIsRebuiltUnaided) {
+  begin();
+  ASSERT_TRUE(settles());
+  back_up_seat(1);
+  rebuild(1);
+  ASSERT_TRUE(eventually([&] { return seated(1) > first_incarnation; }));
+  ASSERT_TRUE(settles());
+  restore();
+  machines(1).boot();
+  pay();
+  EXPECT_TRUE(is_answered_within(3s));
+  ASSERT_TRUE(eventually([&] { return machines(1).is_voting(); }));
+  silence(2);
   EXPECT_TRUE(settles());
 }
 

@@ -12,11 +12,28 @@ namespace {
 
 constexpr u64 seed_salt = 0x726573746f7265;
 
-// The one that a refusal names as furthest ahead.
+// The one that a refusal shows to be furthest ahead.
 std::optional<Seat> seat_to_trust(const std::string& refusal) {
   std::smatch found;
-  if (!std::regex_search(refusal, found, std::regex(R"(seats \{(\d+).* --trust-seat)"))) return std::nullopt;
-  return static_cast<Seat>(std::stoi(found[1]));
+  if (std::regex_search(refusal, found, std::regex(R"(seats \{(\d+)[^}]*\} claim)")))
+    return static_cast<Seat>(std::stoi(found[1]));
+  std::map<u64, Seat> by_height;
+  const std::regex claim(R"((\d+): (\d+)(?=.*and locked))");
+  for (auto one = std::sregex_iterator(refusal.begin(), refusal.end(), claim); one != std::sregex_iterator();
+       ++one)
+    by_height[std::stoull((*one)[2])] = static_cast<Seat>(std::stoi((*one)[1]));
+  return by_height.empty() ? std::nullopt : std::optional(by_height.rbegin()->second);
+}
+
+// As operators do who know that nobody has broken in. False if the refusal asks for nothing new.
+bool add_flags(const std::string& refusal, Seat seats, SalvageOrders& orders) {
+  if (refusal.find("--accept-locks") != std::string::npos && orders.locks.accepted.empty()) {
+    for (Seat seat = 0; seat < seats; ++seat) orders.locks.accepted.insert(seat);
+    return true;
+  }
+  if (refusal.find("--trust-seat") == std::string::npos || orders.trusted) return false;
+  orders.trusted = seat_to_trust(refusal);
+  return orders.trusted.has_value();
 }
 
 }  // namespace
@@ -127,8 +144,7 @@ void Restores::recover() {
   SalvageOrders orders{.disks = wreck.survivors(), .opening_keys = stage_.keys.gateway_keys()};
   std::vector<Entry> journal;
   auto salvaged = salvage_journal(stage_, orders, journal);
-  if (!salvaged && (orders.trusted = seat_to_trust(salvaged.error().message))) {
-    stage_.count("recoveries on trust");
+  while (!salvaged && add_flags(salvaged.error().message, stage_.cluster().seats(), orders)) {
     journal.clear();
     salvaged = salvage_journal(stage_, orders, journal);
   }
@@ -136,6 +152,7 @@ void Restores::recover() {
     return check_record(world_.plan.shape.opening, world_.record, journal);
   });
   if (!checked) stage_.fail("after `recover`: {}{}", checked.error().message, world_.describe_seats());
+  if (orders.trusted) stage_.count("recoveries on trust");
   stage_.count("runs that ended in `recover`");
 }
 

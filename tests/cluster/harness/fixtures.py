@@ -111,6 +111,8 @@ class Fixture:
         for machine in self.machines:
             if int(machine.name[4]) not in without:
                 self.start_machine(machine, program)
+        if without:
+            self.cluster.confirm_disks_when_asked(absent=without)
 
         def is_whole():
             status = json.loads(run(program, ["status", "--dir", self.dir, "--json"], check=False).stdout)
