@@ -5,6 +5,7 @@
 #include "cli/admin_draft.hpp"
 #include "cli/options.hpp"
 #include "client/socket_shell.hpp"
+#include "cluster/deploy.hpp"
 #include "cluster/lists_in_force.hpp"
 #include "cluster/supervisor.hpp"
 #include "os/cluster_files.hpp"
@@ -205,7 +206,7 @@ Action approve_images_command(CLI::App& command) {
         const ClusterDirectory directory(options.directory);
         const auto list = file_images(cluster, *images, directory.images());
         KEELHOLD_TRY(list);
-        KEELHOLD_TRY(check_runnable(*list, directory.images()));
+        KEELHOLD_TRY(check_runnable(*list, directory.images(), is_drill(directory.plan())));
         KEELHOLD_TRY(compare_with_hosts(cluster, directory, *list));
         return *list;
       });

@@ -35,7 +35,7 @@ Action deploy_command(CLI::App& command) {
     KEELHOLD_TRY(plan);
     KEELHOLD_TRY(check_wardens_are_replaceable(*plan));
     KEELHOLD_TRY(cluster.check_vacant());
-    if (*images) KEELHOLD_TRY(check_runnable(**images));
+    if (*images) KEELHOLD_TRY(check_runnable(**images, plan->drill));
     const auto founding = deploy(*plan, images->value_or(built_images(plan->drill)), cluster);
     KEELHOLD_TRY(founding);
     if (!plan->keys) KEELHOLD_TRY(approve_alone(*founding, cluster));

@@ -194,7 +194,8 @@ Expected<> recover(const Options& options, Output& output) {
   const ClusterDirectory lost(options.directory);
   if (!fs::exists(lost.genesis()) && !fs::exists(lost.recovery_mark()))
     return failure("there is no cluster in {}: change --dir", lost.root().string());
-  if (options.images) KEELHOLD_TRY(check_runnable(*options.images));
+  if (options.images)
+    KEELHOLD_TRY(check_runnable(*options.images, is_drill(options.plan.empty() ? lost.plan() : options.plan)));
   if (!options.only_examine && options.into.empty()) return recover_here(options, lost, output);
   if (fs::exists(lost.recovery_mark())) return lost.check_vacant();
   const auto cluster = load_cluster(lost.genesis());

@@ -116,7 +116,7 @@ Expected<> approve(const std::filesystem::path& images, const ClusterDirectory& 
   KEELHOLD_TRY(cluster);
   const auto list = file_images(*cluster, images, directory.images());
   KEELHOLD_TRY(list);
-  KEELHOLD_TRY(check_runnable(*list, directory.images()));
+  KEELHOLD_TRY(check_runnable(*list, directory.images(), is_drill(directory.plan())));
   return approve_alone({cluster->genesis(), *list}, directory);
 }
 
@@ -139,7 +139,7 @@ Expected<ClusterPlan> create(const UpOptions& options, const ClusterDirectory& d
   const auto plan = apply(options, {.one_machine = true});
   KEELHOLD_TRY(plan);
   KEELHOLD_TRY(check_sandbox(*plan));
-  if (options.images) KEELHOLD_TRY(check_runnable(*options.images));
+  if (options.images) KEELHOLD_TRY(check_runnable(*options.images, plan->drill));
   if (plan->history_bytes > 0)
     output.say("Writing {} of history for each seat...", format_size(plan->history_bytes));
   KEELHOLD_TRY(create_local(*plan, options.images.value_or(built_images(plan->drill)), directory));

@@ -346,4 +346,8 @@ fs::path built_images(bool drill) {
   return own_program().parent_path().parent_path() / (drill ? "images-drill" : "images");
 }
 
+bool is_drill(const fs::path& plan) {
+  return load_plan(plan).value_or(ClusterPlan()).drill;
+}
+
 }  // namespace keelhold

@@ -31,5 +31,7 @@ Expected<> reschedule(const ClusterPlan& plan, const ClusterDirectory& directory
 
 // Where the build puts images, beside this program.
 std::filesystem::path built_images(bool drill);
+// False too if the plan cannot be read.
+bool is_drill(const std::filesystem::path& plan);
 
 }  // namespace keelhold

@@ -24,6 +24,8 @@ constexpr const char* approval_name = "approved";
 constexpr std::size_t max_approval_bytes = 64 * kib;
 constexpr std::size_t max_program_bytes = 512 * mib;
 constexpr std::size_t shelf_name_length = 16;
+// attack::BackDoor, as symbols spell it. An object keeps its symbols, since it has yet to be linked.
+constexpr std::string_view back_door_symbol = "6attack8BackDoor";
 
 std::string object_name(Role role) {
   return fmt::format("keelhold-{}.o", name_of(role));
@@ -121,7 +123,7 @@ Expected<> check_each(const std::vector<Compilation>& compilations,
   return {};
 }
 
-Expected<> check_links(const Compilation& compilation,
+Expected<> check_links(const Compilation& compilation, bool is_drill,
                        const std::function<Expected<Bytes>(const ImageFile&)>& load) {
   const std::array roles{Role::replica, Role::vault, Role::door};
   const auto& allocators = compilation.allocators;
@@ -136,6 +138,12 @@ Expected<> check_links(const Compilation& compilation,
     if (std::ranges::search(*object, bytes_of(mark)).empty())
       return failure("{:?} is from a release that does not store format {}: name this release's images",
                      compilation.name, stored_format);
+    if (!is_drill && !std::ranges::search(*object, bytes_of(back_door_symbol)).empty()) {
+      return failure(
+          "{} of {:?} has the drills' back door, and this cluster's plan is no drill: name the "
+          "production images",
+          name, compilation.name);
+    }
     const auto allocator = load(allocators[turn % allocators.size()]);
     KEELHOLD_TRY(allocator);
     if (const auto program = link_program(*object, *allocator, {}); !program)
@@ -210,17 +218,18 @@ Expected<std::vector<Compilation>> compilations_in(const fs::path& source) {
   return file_compilations(source, {});
 }
 
-Expected<> check_runnable(const ImageList& list, const fs::path& store) {
+Expected<> check_runnable(const ImageList& list, const fs::path& store, bool is_drill) {
   return check_each(list.compilations, [&](const Compilation& compilation) {
-    return check_links(compilation, [&](const ImageFile& file) { return load_approved(store, file); });
+    return check_links(compilation, is_drill,
+                       [&](const ImageFile& file) { return load_approved(store, file); });
   });
 }
 
-Expected<> check_runnable(const fs::path& source) {
+Expected<> check_runnable(const fs::path& source, bool is_drill) {
   const auto compilations = compilations_in(source);
   KEELHOLD_TRY(compilations);
   return check_each(*compilations, [&](const Compilation& compilation) {
-    return check_links(compilation, [&](const ImageFile& file) {
+    return check_links(compilation, is_drill, [&](const ImageFile& file) {
       return load_file(source / compilation.name / file.name, max_program_bytes);
     });
   });

@@ -49,9 +49,10 @@ Expected<ImageList> carry_images(const Cluster& lost, const std::filesystem::pat
 Expected<std::vector<Compilation>> compilations_in(const std::filesystem::path& source);
 
 // Fails unless every compilation has a program for each role, and each of its files goes through the linker.
-Expected<> check_runnable(const ImageList& list, const std::filesystem::path& store);
+// Only a drill may run programs that have the drills' back door.
+Expected<> check_runnable(const ImageList& list, const std::filesystem::path& store, bool is_drill);
 // The same for images that are not filed yet.
-Expected<> check_runnable(const std::filesystem::path& source);
+Expected<> check_runnable(const std::filesystem::path& source, bool is_drill);
 
 // Puts a signed list in force if the store has its very programs, and removes those that it leaves out.
 Expected<> install_approval(const Cluster& cluster, const Approval& approval,

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/mirrored_file.hpp"
+#include "cluster/deploy.hpp"
 #include "cluster/first_store.hpp"
 #include "cluster/upgraded_state.hpp"
 #include "execution/state_machine.hpp"
@@ -162,7 +163,7 @@ class Applier {
                        format1::segment_name(number));
     }
     if (!fs::exists(directory_.applied_upgrade()))
-      return check_runnable(motion_.approval().list, handout_.images());
+      return check_runnable(motion_.approval().list, handout_.images(), is_drill(directory_.plan()));
     const auto earlier = load_signed_upgrade(cluster_.id(), directory_.applied_upgrade());
     KEELHOLD_TRY(earlier);
     if (earlier->approval().subject() == motion_.approval().subject()) return {};

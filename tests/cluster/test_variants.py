@@ -64,7 +64,9 @@ def test_no_order_of_crashes_brings_seats_to_one_compilation_or_repeats_a_progra
 
     # Under the same names, other programs are approved. What runs is then not what is approved.
     approve = ["admin", "approve-images", "--dir", cluster.dir, "--images"]
-    keelhold(*approve, BUILD / "images-drill")
+    for program in shutil.copytree(BUILD / "images", scratch / "others").glob("*/*.o"):
+        program.write_bytes(program.read_bytes().replace(b"TLS failed", b"TLS FAILED"))
+    keelhold(*approve, scratch / "others")
     refused = cluster.run("relink", "--seat", 0, check=False)
     assert refused.returncode != 0 and "NOT VERIFIED" in refused.stdout
 

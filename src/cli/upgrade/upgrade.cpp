@@ -179,7 +179,7 @@ class UpgradeCommand {
     const auto proposal = find();
     KEELHOLD_TRY(proposal);
     const fs::path images = options_.images.value_or(built_images(plan->drill));
-    KEELHOLD_TRY(check_runnable(images));
+    KEELHOLD_TRY(check_runnable(images, plan->drill));
     return proposal->hand_out(images, handout);
   }
 
