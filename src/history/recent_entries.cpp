@@ -7,6 +7,9 @@ namespace {
 
 // About 20 MB each. At 120,000 transfers a second, they last for two seconds.
 constexpr std::size_t segments_kept = 4;
+// The longest texts make a segment of the default size 50 MB, and the largest 200 MB. The newest always
+// stays.
+constexpr std::size_t bytes_kept = 256 * mib;
 constexpr u64 entries_per_step = 64;
 constexpr u64 buckets_per_entry = 2;
 
@@ -22,7 +25,12 @@ void RecentEntries::on_sealed(const SealedSegment& segment) {
   const bool is_usable = segment.tree != nullptr && !segment.offsets.empty();
   if (!is_usable || (!sealed_.empty() && segment.number != sealed_.back().number + 1)) sealed_.clear();
   if (is_usable) sealed_.push_back(segment);
-  if (sealed_.size() > segments_kept) sealed_.pop_front();
+  std::size_t bytes = 0;
+  for (const SealedSegment& one : sealed_) bytes += one.entries->size();
+  while (sealed_.size() > (bytes > bytes_kept ? 1 : segments_kept)) {
+    bytes -= sealed_.front().entries->size();
+    sealed_.pop_front();
+  }
 }
 
 const SealedSegment* RecentEntries::sealed(SegmentNumber number) const {

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "fakes/known_bug.hpp"
 #include "history/recent_entries.hpp"
 
 namespace keelhold {
@@ -17,7 +16,6 @@ TEST(RecentMemory, SealedSegmentsTakeAtMostAThirdOfAReplicas) {
   }
   const auto kept = static_cast<std::size_t>(entries.use_count() - 1);
   ASSERT_GT(kept, 0U);
-  const KnownBug known("C750");
   EXPECT_LE(kept * entries->size(), replica_bytes / 3);
 }
 
