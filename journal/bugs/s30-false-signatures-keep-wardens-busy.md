@@ -10,7 +10,7 @@ That was not played on real processes.
 
 **Cause.** A signature that is true is remembered. Nothing limited how many false ones a seat could have checked.
 
-**Fix.** A warden checks at most 100 signatures a second for the lists of one warden's key, and 1,000 for the leases and evidence that one seat's doors pass on. Attested headers are outside that limit, so no handover waits for it.
+**Fix.** A warden checks at most 100 signatures a second for the lists of one warden's key, and 1,000 for the leases and evidence that one seat's doors pass on. Attested headers were left outside that limit, so that no handover waits for it. They now have [their own](s990-headers-escape-a-wardens-limit-on-checks.md).
 
 **Tests.** `ClockChecks.FalseListsCostFewSignatureChecksAndSilenceNobodyElse`, `RosterWatches.CheckOnlySoManySignaturesASecondForOneSeatsDoors`.
 

@@ -47,9 +47,24 @@ void RosterWatch::on_standing(const Address& door, const DoorStanding& standing)
   if (standing.replicas.size() > leases_per_standing || standing.evidence.size() > cluster_.seats()) return;
   Door& from = found->second;
   from.heard = runtime_.now();
-  const bool is_attested = standing.attested && learn_attested(*standing.attested);
+  if (from.headers.allows(runtime_.now())) learn_headers(door, from, standing);
   if (const auto seat = replaced_warden_in(standing))
     links_.send_to_door(door, ShowWardens{verifier_.news_of(*seat)});
+  SeatNews& owner = seats_[from.shown_seat.value_or(from.seat)];
+  if (standing.state == DoorState::open || standing.state == DoorState::leaving) {
+    owner.serving = runtime_.now();
+  }
+  Allowance& hearsay = owner.hearsay;
+  if (!hearsay.allows(runtime_.now())) return;
+  const u64 checks_before = verifier_.checks();
+  for (const Lease& lease : standing.replicas) learn_door(lease);
+  for (const Equivocation& evidence : standing.evidence) learn_evidence(evidence);
+  hearsay.spend(runtime_.now(), static_cast<int>(verifier_.checks() - checks_before) * cost_of_a_check);
+}
+
+void RosterWatch::learn_headers(const Address& door, Door& from, const DoorStanding& standing) {
+  const u64 checks_before = verifier_.checks();
+  const bool is_attested = standing.attested && learn_attested(*standing.attested);
   if (from.nonce == standing.query) {
     from.nonce.reset();
     const auto& synced = standing.synced;
@@ -64,23 +79,32 @@ void RosterWatch::on_standing(const Address& door, const DoorStanding& standing)
       learn_synced(*synced);
     }
   }
-  SeatNews& owner = seats_[from.shown_seat.value_or(from.seat)];
-  if (standing.state == DoorState::open || standing.state == DoorState::leaving) {
-    owner.serving = runtime_.now();
-  }
-  Allowance& hearsay = owner.hearsay;
-  if (!hearsay.allows(runtime_.now())) return;
-  const u64 checks_before = verifier_.checks();
-  for (const Lease& lease : standing.replicas) learn_door(lease);
-  for (const Equivocation& evidence : standing.evidence) learn_evidence(evidence);
-  hearsay.spend(runtime_.now(), static_cast<int>(verifier_.checks() - checks_before) * cost_of_a_check);
+  charge_for_headers(from, checks_before);
+}
+
+// A seat's doors that answer get equal parts of its checks. If they shared them, a hostile warden could silence
+// an honest door by naming its address.
+void RosterWatch::charge_for_headers(Door& from, u64 checks_before) {
+  const Time now = runtime_.now();
+  const auto sharers = std::ranges::count_if(doors_, [&](const auto& entry) {
+    const Door& other = entry.second;
+    return other.shown_seat.value_or(other.seat) == from.shown_seat.value_or(from.seat) &&
+           (&other == &from || other.headers.free_at() > now - lately);
+  });
+  from.headers.spend(now, static_cast<int>(verifier_.checks() - checks_before) * sharers * cost_of_a_check);
 }
 
 void RosterWatch::on_answer(const Address& door, const Answer& answer) {
   const auto found = doors_.find(door);
   if (found == doors_.end() || !read_ || answer.result.request != request_digest(*read_)) return;
-  if (!std::exchange(found->second.owes_result, false)) return;
-  if (!answer.attested || !is_included(answer) || !learn_attested(*answer.attested)) return;
+  Door& from = found->second;
+  if (!std::exchange(from.owes_result, false) || !answer.attested || !is_included(answer)) return;
+  // It may go into debt a little further than a probe's answers, so those cannot keep it out.
+  if (!from.headers.allows(runtime_.now() + read_beat)) return;
+  const u64 checks_before = verifier_.checks();
+  const bool is_attested = learn_attested(*answer.attested);
+  charge_for_headers(from, checks_before);
+  if (!is_attested) return;
   reads_answered_ = reads_begun_;
   read_.reset();
 }

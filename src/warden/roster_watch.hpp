@@ -70,6 +70,7 @@ class RosterWatch {
     std::optional<u64> nonce;
     Time nonce_drawn;
     Time heard;  // from it, or of it
+    Allowance headers{200ms};  // for checking those that it shows
   };
 
   struct SeatNews {
@@ -81,6 +82,8 @@ class RosterWatch {
   };
 
   std::optional<Seat> replaced_warden_in(const DoorStanding& standing) const;
+  void learn_headers(const Address& door, Door& from, const DoorStanding& standing);
+  void charge_for_headers(Door& from, u64 checks_before);
   bool learn_attested(const AttestedHeader& attested);
   void learn_synced(const SyncedHeader& synced);
   Time poll_read();

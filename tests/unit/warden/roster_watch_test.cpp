@@ -133,5 +133,27 @@ TEST_F(RosterWatches, CheckOnlySoManySignaturesASecondForOneSeatsDoors) {
   EXPECT_TRUE(believes(keys.attest(header)));
 }
 
+TEST_F(RosterWatches, CheckOnlySoManyHeadersASecondForOneSeatAndSilenceNoOtherDoor) {
+  std::vector<AddedHost> hostile;
+  for (u16 port = 1; port <= 24; ++port) hostile.push_back({1, {.door = {door.ip, port}}});
+  watch.set_added_hosts(hostile);
+  // The chain has any number of true headers, which are too many to remember.
+  BlockHeader old = header;
+  old.height = Height{1};
+  for (int beat = 0; beat < 100; ++beat) {
+    scheduler.run_for(50ms);
+    watch.poll(true);
+    for (const AddedHost& host : hostile) {
+      ++old.journal_size;
+      watch.on_standing(host.addresses.door, DoorStanding{.attested = keys.attest(old)});
+    }
+    // A hostile warden can have an honest seat's door counted as its own.
+    ++header.height;
+    watch.on_standing(door, DoorStanding{.attested = keys.attest(header)});
+    if (beat % 2 == 1) ASSERT_GE(watch.header()->height.value + 2, header.height.value);
+  }
+  EXPECT_LT(watch.verifier().checks(), 5500U);
+}
+
 }  // namespace
 }  // namespace keelhold
