@@ -30,6 +30,10 @@ constexpr std::size_t kernel_buffer_bytes = 128 * kib;
 // For files, peers, and handshakes under way.
 constexpr std::size_t reserved_descriptors = 3000;
 
+// A full door looks each key up again within 10 s.
+constexpr Duration review_beat = 250ms;
+constexpr std::size_t callers_per_review = 1000;
+
 }  // namespace
 
 struct DoorServer::State {
@@ -77,7 +81,7 @@ struct DoorServer::State {
     if (member) listener->reserve_room_for(session.peer_address.ip);
     const CallerId caller = next_caller++;
     callers[caller] = {key};
-    if (member) enrol(callers[caller], *member);
+    set_member(callers[caller], member);
     // A gateway that is held back keeps its connection, whatever the kernel holds for it. But it needs only
     // one.
     if (const auto own = by_key.emplace(key, caller).first; own != by_key.begin()) {
@@ -90,17 +94,33 @@ struct DoorServer::State {
     logic->on_caller_up(caller, key);
   }
 
-  // A door that is joining knows no gateway. It greets every caller again when it opens.
+  // A door that is joining knows no gateway, and a key may be revoked while its connections are idle.
   void look_up_again(CallerId id, Caller& caller) {
-    const std::optional<u32> member = caller.member ? std::nullopt : member_of(caller.key);
-    if (!member) return;
-    enrol(caller, *member);
-    carrier_of(id).move_to(id, *member);
+    const std::optional<u32> member = member_of(caller.key);
+    if (member == caller.member) return;
+    set_member(caller, member);
+    carrier_of(id).move_to(id, member.value_or(strangers_account));
+    if (member) return;
+    caller.answered = false;
+    unanswered_but_known.erase(id);
+    unanswered.insert(id);
   }
 
-  void enrol(Caller& caller, u32 member) {
-    caller.member = member;
-    ++held_by[member];
+  void review_some_callers() {
+    auto next = by_key.upper_bound(last_reviewed);
+    for (std::size_t left = callers_per_review; left > 0 && next != by_key.end(); --left, ++next)
+      look_up_again(next->second, callers.at(next->second));
+    last_reviewed = next == by_key.end() ? decltype(last_reviewed)() : *std::prev(next);
+    review_timer.set(loop.now() + review_beat);
+  }
+
+  void set_member(Caller& caller, std::optional<u32> member) {
+    if (const std::optional<u32> former = std::exchange(caller.member, member)) {
+      --held_by[*former];
+      --held_by_members;
+    }
+    if (!member) return;
+    ++held_by[*member];
     ++held_by_members;
   }
 
@@ -131,10 +151,7 @@ struct DoorServer::State {
     const auto gone = callers.find(caller);
     if (gone == callers.end()) return false;
     by_key.erase({gone->second.key, caller});
-    if (const std::optional<u32> member = gone->second.member) {
-      --held_by[*member];
-      --held_by_members;
-    }
+    set_member(gone->second, std::nullopt);
     callers.erase(gone);
     unanswered.erase(caller);
     unanswered_but_known.erase(caller);
@@ -158,6 +175,8 @@ struct DoorServer::State {
   std::size_t held_by_members = 0;
   std::set<CallerId> unanswered;
   std::set<CallerId> unanswered_but_known;
+  std::pair<PublicKey, CallerId> last_reviewed;
+  Timer review_timer{loop, [this] { review_some_callers(); }};
 
   std::vector<std::unique_ptr<CallerCarrier>> carriers;
   Handshaker handshaker;
@@ -188,6 +207,7 @@ DoorServer::~DoorServer() = default;
 void DoorServer::start(CallerLogic& logic, MemberOf member_of) {
   state_->member_of = std::move(member_of);
   state_->logic = &logic;
+  state_->review_some_callers();
 }
 
 const Address& DoorServer::address() const {

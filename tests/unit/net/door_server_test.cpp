@@ -145,6 +145,17 @@ TEST_F(DoorServers, OneKeyTakesNoMoreThanItsMembersShare) {
   }
 }
 
+TEST_F(DoorServers, ARevokedKeysConnectionsCostItsMemberNothing) {
+  open({.connections = 10, .connections_per_key = 2, .connections_per_member = 5});
+  const Answer answer{.attested = std::make_shared<const AttestedHeader>()};
+  for (int count = 0; count < 10; ++count) door->send(connect(count < 5 ? known_key : fresh_key()).id, answer);
+  known_key = fresh_key();
+  run_for(loop, 600ms);
+  const Caller& first = connect(known_key);
+  for (int count = 0; count < 4 && !HasFailure(); ++count) connect(known_key);
+  EXPECT_TRUE(keys.contains(first.id));
+}
+
 TEST_F(DoorServers, SharedKeysLeaveHalfTheRoom) {
   open({.connections = 10, .connections_per_key = 2});
   for (int count = 0; count < 10; ++count) connect(known_key);
