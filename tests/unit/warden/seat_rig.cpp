@@ -62,6 +62,7 @@ void RigHost::tell(Bay bay, const ToProcess& message) {
     process.successor = drain->successor;
     return;
   }
+  process.is_disk_confirmed |= std::holds_alternative<DisksAreTrue>(message);
   if (!std::holds_alternative<Grant>(message)) return;
   rig_.check_grant(std::get<Grant>(message), disks.at(bay));
   disks.at(bay).grant = process.grant = std::get<Grant>(message);

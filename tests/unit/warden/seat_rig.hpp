@@ -34,6 +34,7 @@ class RigHost final : public Machine {
     bool hung = false;
     bool unfit = false;
     bool draining = false;
+    bool is_disk_confirmed = false;
     std::optional<Lease> successor;  // as its drain named it
   };
 
