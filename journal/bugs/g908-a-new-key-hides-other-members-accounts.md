@@ -4,8 +4,10 @@
 
 **Found by** a model testing the fixes to the clients.
 
-**Cause.** By reading: a command asks each member in turn whose the account is, and means to skip a gateway that is not admitted. But doors refuse that key, so the read times out, and the search ends.
+**Cause.** A command asks each member in turn whose the account is, and meant to skip a gateway that is not admitted. But doors refuse that key, so the read never reached the ledger. It timed out, and the search ended.
 
-**Open.** No fix was tried. Naming `--gateway` avoids the search.
+**Fix.** The search moves on once the doors of f+1 seats have refused the key. Their word is unsigned, but it picks no member: only the ledger's answer does. Hostile doors can at worst make the command ask for `--gateway`, with nothing sent.
 
-**Test.** `test_a_rekeyed_gateway_hides_accounts.py`, in the soak, is expected to fail.
+**Test.** `test_a_rekeyed_gateway_hides_accounts.py`.
+
+**Cost.** None.

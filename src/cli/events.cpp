@@ -45,7 +45,7 @@ Expected<> run(const EventsOptions& options, Output& output) {
     return failure(
         "--json prints one object at the end: to follow the feed as JSON, give --lines in its place");
   }
-  const auto local = options.open();
+  const auto local = options.open_to_read();
   KEELHOLD_TRY(local);
   const auto acting = options.act_for(*local, 0);
   KEELHOLD_TRY(acting);

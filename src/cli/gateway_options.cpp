@@ -18,8 +18,12 @@ Expected<std::unique_ptr<ActingGateway>> act_as_owner(const LocalGateways& local
     auto acting = act_as(local, *id);
     KEELHOLD_TRY(acting);
     ActingGateway& one = **acting;
-    const auto reply = one.await<AccountReply>(
-        [&](auto done) { one.gateway.balance(account, one.client.now() + timeout, std::move(done)); });
+    std::optional<ReadReply<AccountReply>> told;
+    one.gateway.balance(account, one.client.now() + timeout, [&](auto answer) { told = std::move(answer); });
+    // The doors' word is enough to move on, since only the ledger's answer picks a member.
+    one.client.run_until(one.gateway, [&] { return told || one.gateway.router().is_key_refused(); });
+    if (!told) continue;
+    const ReadReply<AccountReply>& reply = *told;
     if (reply && reply->verdict != Verdict::forbidden) return acting;
     if (!reply && reply.error() != ReadError::not_admitted) {
       return failure("this run sent nothing, since it cannot learn whose account {} is: {}", account,
@@ -52,6 +56,12 @@ Duration GatewayOptions::timeout() const {
 }
 
 Expected<LocalGateways> GatewayOptions::open() const {
+  auto local = open_to_read();
+  if (local) KEELHOLD_TRY(local->make_state_directory());
+  return local;
+}
+
+Expected<LocalGateways> GatewayOptions::open_to_read() const {
   if (key_file.empty()) return LocalGateways::open(directory);
   const auto key = load_key(key_file);
   KEELHOLD_TRY(key);
@@ -91,7 +101,7 @@ Expected<MemberReading> read_member(ActingGateway& acting, Duration timeout) {
 
 Expected<AccountReply> read_account(const GatewayOptions& options, AccountId account, std::size_t lines,
                                     Output& output) {
-  const auto local = options.open();
+  const auto local = options.open_to_read();
   KEELHOLD_TRY(local);
   const auto acting = options.act_for(*local, account);
   KEELHOLD_TRY(acting);

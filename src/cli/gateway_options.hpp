@@ -17,6 +17,8 @@ struct GatewayOptions {
   void add_for_member(CLI::App& command);
   Duration timeout() const;
   Expected<LocalGateways> open() const;
+  // For a command that keeps nothing, and so needs no right to write in the directory.
+  Expected<LocalGateways> open_to_read() const;
   // The one that is named, or else one of the account's institution. `local` outlives it.
   Expected<std::unique_ptr<ActingGateway>> act_for(const LocalGateways& local, AccountId account) const;
 };

@@ -55,7 +55,7 @@ Expected<> show_entry(const MemberOptions& options, ActingGateway& acting, Outpu
 Action as_member(CLI::App& command, const std::shared_ptr<MemberOptions>& options, Show* show) {
   options->add_for_member(command);
   return [options, show](Output& output) -> Expected<> {
-    const auto local = options->open();
+    const auto local = options->open_to_read();
     KEELHOLD_TRY(local);
     const auto acting = options->act_for(*local, 0);
     KEELHOLD_TRY(acting);

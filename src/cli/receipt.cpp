@@ -27,7 +27,7 @@ struct VerifyOptions {
 };
 
 Expected<Receipt> fetch_as_gateway(const FetchOptions& options) {
-  const auto local = options.open();
+  const auto local = options.open_to_read();
   KEELHOLD_TRY(local);
   const auto acting = options.act_for(*local, 0);
   KEELHOLD_TRY(acting);

@@ -8,9 +8,11 @@ namespace keelhold {
 Expected<LocalGateways> LocalGateways::open_without_keys(const std::filesystem::path& directory) {
   auto cluster = load_cluster(directory / "genesis");
   KEELHOLD_TRY(cluster);
-  const std::filesystem::path state_directory = directory / "gateways";
-  KEELHOLD_TRY(make_private_directory(state_directory));
-  return LocalGateways(std::move(*cluster), state_directory);
+  return LocalGateways(std::move(*cluster), directory / "gateways");
+}
+
+Expected<> LocalGateways::make_state_directory() const {
+  return make_private_directory(state_directory_);
 }
 
 Expected<LocalGateways> LocalGateways::open(const std::filesystem::path& cluster_directory) {

@@ -21,6 +21,8 @@ class LocalGateways {
   // The last gateway of the institution that the account had in the opening.
   Expected<GatewayId> default_for(AccountId account) const;
 
+  // Before anything is written there.
+  Expected<> make_state_directory() const;
   const std::filesystem::path& state_directory() const { return state_directory_; }
   // For the key caches of all books and processes.
   std::filesystem::path key_cache_directory() const { return state_directory_ / "keys"; }

@@ -37,11 +37,11 @@ Expected<> add_homes(const fs::path& folder, const char* config_name, Expected<C
 }
 
 // The kind of lock that a sandbox holds on its disk.
-Expected<Descriptor> take_file_lock(const fs::path& path) {
+Expected<Descriptor> take_file_lock(const fs::path& path, std::string_view if_held) {
   Descriptor lock(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!lock || ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0)
-    return system_failure("cannot lock", path.native());
-  return lock;
+  if (lock && ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno == EWOULDBLOCK) return failure("{}: {} is locked", if_held, path.string());
+  return system_failure("cannot lock", path.native());
 }
 
 }  // namespace
@@ -64,25 +64,28 @@ Expected<std::vector<Home>> homes_in(const Cluster& cluster, const ClusterDirect
 
 Expected<std::vector<Descriptor>> lock_stopped(const ClusterDirectory& directory,
                                                const std::vector<Home>& homes) {
+  constexpr const char* is_running = "the cluster is still running, so stop it first";
   std::vector<Descriptor> locks;
   const auto keep = [&](Expected<Descriptor> lock) -> Expected<> {
-    if (!lock) return failure("the cluster is still running, so stop it first: {}", lock.error().message);
+    KEELHOLD_TRY(lock);
     locks.push_back(std::move(*lock));
     return {};
   };
-  if (!keep(take_file_lock(directory.root())))
-    return failure("another upgrade is at work in {}", directory.root().string());
+  KEELHOLD_TRY(keep(take_file_lock(directory.root(), "another upgrade is at work")));
   std::vector files{directory.supervisor_lock(), directory.up_lock()};
   for (const Home& home : homes)
     files.insert(files.end(), {home.path / "lock", witness_directory(home.path) / "lock"});
   for (const fs::path& file : files) {
-    if (fs::exists(file)) KEELHOLD_TRY(keep(take_process_lock(file)));
+    if (!fs::exists(file)) continue;
+    const Expected<> kept = keep(take_process_lock(file));
+    if (!kept && is_process_lock_held(file).value_or(false)) return in_context(is_running, kept.error());
+    KEELHOLD_TRY(kept);
   }
   // A sandbox may outlive its agent for a moment.
   for (const Home& home : homes) {
     std::error_code none;
     for (const fs::path& file : fs::directory_iterator(home.path / "disks", none)) {
-      if (file.extension() == ".lock") KEELHOLD_TRY(keep(take_file_lock(file)));
+      if (file.extension() == ".lock") KEELHOLD_TRY(keep(take_file_lock(file, is_running)));
     }
   }
   return locks;

@@ -1,13 +1,8 @@
 """Commands find the owner of an account that was opened later, whichever other member has changed its key."""
 
-import pytest
-
-from harness.known_bug import expect, known_bug
 from harness.machines import admin, make_key
 
 
-@pytest.mark.soak
-@known_bug("G908")
 def test_another_members_new_key_hides_no_account(cluster):
     first = int(cluster.json("open-account", "--count", cluster.shape.institutions, "--gateway", 1)["account"])
     # Member 0 is asked first about this one.
@@ -16,4 +11,4 @@ def test_another_members_new_key_hides_no_account(cluster):
     admin("admit-gateway", "--dir", cluster.dir, "--gateway", cluster.shape.spare_gateway(0), "--institution", 0,
           "--public-key", make_key(cluster.home / "key"))
     done = cluster.run("balance", account, "--timeout", 10, check=False)
-    expect(done.returncode == 0, done.stderr)
+    assert done.returncode == 0, done.stderr

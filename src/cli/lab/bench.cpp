@@ -154,6 +154,7 @@ void report(const bench::Summary& summary, Output& output) {
 Expected<> run(const BenchOptions& options, Output& output) {
   const auto local = LocalGateways::open(options.directory);
   KEELHOLD_TRY(local);
+  KEELHOLD_TRY(local->make_state_directory());
   const auto source = open_source(options, local->cluster().genesis().opening);
   KEELHOLD_TRY(source);
   bench::RunOptions run_options = options.run;
