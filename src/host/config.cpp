@@ -10,10 +10,8 @@ Expected<AgentConfig> load_agent_config(const std::filesystem::path& file) {
   auto table = ConfigTable::load_current(file);
   auto config = table.and_then(read_agent_config);
   // With its links unresolved, so that the agent notices when one is pointed elsewhere.
-  if (config && table->has("store")) {
-    const auto home = std::filesystem::weakly_canonical(std::filesystem::absolute(file).parent_path());
-    config->store = (home / table->text("store")).lexically_normal();
-  }
+  if (config && table->has("store"))
+    config->store = (table->directory() / table->text("store")).lexically_normal();
   return config;
 }
 
@@ -26,7 +24,7 @@ Expected<AgentConfig> read_agent_config(ConfigTable table) {
                      .role = role.value_or(Role{}),
                      .bays = table.number<Bay>("bays", 1),
                      .listen = table.address("listen"),
-                     .genesis = table.path("genesis"),
+                     .genesis = table.anchor_path("genesis"),
                      .images = table.path("images"),
                      .allow_no_sandbox = table.flag("allow_no_sandbox", false)};
   ResourceLimits& limits = config.limits;

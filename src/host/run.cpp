@@ -574,7 +574,7 @@ Expected<> run_agent(const std::filesystem::path& config_file, const std::filesy
     const auto owners = open_disk_files(witness_directory(home)).map([&](const auto& copies) {
       return find_copy_owners(*cluster, config->seat, *copies);
     });
-    witness.emplace(loop, program, std::filesystem::canonical(config_file),
+    witness.emplace(loop, program, std::filesystem::absolute(config_file),
                     owners.value_or(std::vector<CopyOwner>{}));
   }
   Handshaker handshaker;

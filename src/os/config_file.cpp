@@ -42,6 +42,7 @@ struct ConfigTable::Document {
   toml::table root;
   std::deque<Table> tables;
   std::optional<std::string> problem;
+  bool is_behind_link = false;
 };
 
 Expected<ConfigTable> ConfigTable::load(const std::filesystem::path& file) {
@@ -154,11 +155,24 @@ std::vector<PublicKey> ConfigTable::public_keys(std::string_view key) {
 }
 
 std::filesystem::path ConfigTable::path(std::string_view key) {
-  const std::filesystem::path named = document_->file.parent_path() / text(key);
+  std::filesystem::path named = document_->file.parent_path() / text(key);
+  if (document_->is_behind_link) named = named.lexically_normal();
   // A path that cannot be looked at fails where it is used, and leaves the other settings readable.
   std::error_code error;
   const std::filesystem::path resolved = std::filesystem::weakly_canonical(named, error);
   return error ? named.lexically_normal() : resolved;
+}
+
+std::filesystem::path ConfigTable::anchor_path(std::string_view key) {
+  const std::filesystem::path named = document_->file.parent_path() / text(key);
+  std::error_code unseen;
+  document_->is_behind_link = !exists(named, unseen) && exists(named.lexically_normal(), unseen);
+  return path(key);
+}
+
+std::filesystem::path ConfigTable::directory() const {
+  const std::filesystem::path named = document_->file.parent_path();
+  return document_->is_behind_link ? named : weakly_canonical(named);
 }
 
 std::vector<ConfigTable> ConfigTable::tables(std::string_view key) {

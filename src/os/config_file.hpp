@@ -34,6 +34,11 @@ class ConfigTable {
   std::vector<PublicKey> public_keys(std::string_view key);
   // Relative to the file's own directory.
   std::filesystem::path path(std::string_view key);
+  // The same, for a file that must exist. Where it is found decides, for it and all later paths, whether `..`
+  // leads out of a link's target, or out of the link, as it must once a directory is moved behind one.
+  std::filesystem::path anchor_path(std::string_view key);
+  // The file's own, in a form from which `..` can be followed by name.
+  std::filesystem::path directory() const;
   std::vector<ConfigTable> tables(std::string_view key);
 
   template <class Number>

@@ -24,7 +24,7 @@ Expected<WardenConfig> load_warden_config(const std::filesystem::path& file) {
 
 Expected<WardenConfig> read_warden_config(ConfigTable table) {
   std::ignore = table.format();
-  WardenConfig config{table.path("genesis"), table.address("listen"), table.public_key("console_key")};
+  WardenConfig config{table.anchor_path("genesis"), table.address("listen"), table.public_key("console_key")};
   if (table.has("watcher_key")) config.watcher = table.public_key("watcher_key");
   config.wardens = table.addresses("wardens");
   WardenSettings& settings = config.settings;
