@@ -1,5 +1,6 @@
 #include "cluster/join.hpp"
 #include "cli/options.hpp"
+#include "cluster/new_hosts.hpp"
 #include "cluster/operator_keys.hpp"
 
 namespace keelhold::cli {
@@ -48,6 +49,14 @@ Action join_command(CLI::App& command) {
       output.json["hosts"].push_back(named);
       output.say("For `keelhold admin replace-seat`: --host {}", named);
     }
+    const auto changes = hosts_changed_in(ClusterDirectory(options->handout), directory);
+    if (changes.empty()) return {};
+    output.json["changes_left_out"] = changes;
+    output.say("This machine has the hosts as they were founded. The copy says, unsigned, that since then:");
+    for (const std::string& change : changes) output.say("  {}", change);
+    output.say(
+        "Check that with their owners. Then list each new address in agent.toml, under more_replicas, more_vaults or "
+        "more_doors. A new warden needs all its seat's changes in warden.toml.");
     return {};
   };
 }

@@ -28,7 +28,8 @@ std::set<fs::path> contents_of(const ClusterDirectory& directory) {
   return found;
 }
 
-// The files of wardens' and hosts' keys. Anything else was not made by this machine's own `make-key`.
+// The files of wardens' and hosts' keys. Any other file was not made by this machine's own `make-key`. A
+// folder in a home may be a volume, which must be there before its first files are written.
 Expected<std::set<fs::path>> only_keys_among(const std::set<fs::path>& contents,
                                              const ClusterDirectory& directory) {
   std::set<fs::path> keys;
@@ -38,7 +39,7 @@ Expected<std::set<fs::path>> only_keys_among(const std::set<fs::path>& contents,
       return folder == directory.wardens() || folder == directory.hosts();
     };
     const fs::file_status status = fs::symlink_status(path);
-    if (fs::is_directory(status) && (is_homes(path) || is_homes(parent))) continue;
+    if (fs::is_directory(status) && is_homes(directory.root() / *path.lexically_relative(directory.root()).begin())) continue;
     const char* key_name = parent.parent_path() == directory.wardens() ? unused_key_name : "key";
     if (!fs::is_regular_file(status) || !is_homes(parent.parent_path()) || path.filename() != key_name) {
       return failure(
@@ -111,6 +112,7 @@ Expected<Duties> duties_of(const std::set<fs::path>& key_files, const Cluster& c
     KEELHOLD_TRY(key);
     const fs::path home = file.parent_path();
     bool is_named = false;
+    bool is_added = home.parent_path() == directory.hosts();
     for (const WardenConfig& seat : seats) {
       const Seat number = seat.settings.seat;
       is_named |= home == directory.warden_home(number) &&
@@ -118,7 +120,9 @@ Expected<Duties> duties_of(const std::set<fs::path>& key_files, const Cluster& c
       for (std::size_t index = 0; index < seat.agents.size(); ++index) {
         const PoolHost& host = seat.settings.hosts[index];
         const bool is_founder = *key == seat.agents[index].key;
-        if (home != directory.host_home(host.name) || !(is_founder || replaces_hosts)) continue;
+        if (home != directory.host_home(host.name)) continue;
+        is_added = false;
+        if (!is_founder && !replaces_hosts) continue;
         if (is_founder && replaces_hosts)
           return failure("{} is the lost host's own key: make a new one", file.string());
         is_named = true;
@@ -126,6 +130,12 @@ Expected<Duties> duties_of(const std::set<fs::path>& key_files, const Cluster& c
         duties.roles.insert(host.role);
         if (index == seat.settings.first_replica_place().host) duties.first_replica_homes[number] = home;
       }
+    }
+    if (is_added) {
+      return failure(
+          "the founding has no host named {}. For a host that was added later, or its replacement, join with no key, "
+          "and go on as \"Later\" in operator/installing.md says",
+          home.filename().string());
     }
     if (!is_named) {
       return failure(

@@ -59,4 +59,23 @@ Expected<std::vector<HostChange>> take_on_new_hosts(const Cluster& cluster, Seat
   return changes;
 }
 
+std::vector<std::string> hosts_changed_in(const ClusterDirectory& handout, const ClusterDirectory& joined) {
+  std::vector<std::string> lines;
+  for (const WardenConfig& founded : joined.load_warden_configs().value_or(std::vector<WardenConfig>())) {
+    const auto later = load_warden_config(handout.warden_config(founded.settings.seat));
+    for (std::size_t host = 0; later && host < later->agents.size(); ++host) {
+      const std::string& name = later->settings.hosts[host].name;
+      const auto& [address, key] = later->agents[host];
+      if (host >= founded.agents.size()) {
+        lines.push_back(fmt::format("{:?} was added at {}", name, to_string(address)));
+        continue;
+      }
+      if (address != founded.agents[host].address)
+        lines.push_back(fmt::format("{:?} has moved to {}", name, to_string(address)));
+      if (key != founded.agents[host].key) lines.push_back(fmt::format("{:?} has a new key", name));
+    }
+  }
+  return lines;
+}
+
 }  // namespace keelhold

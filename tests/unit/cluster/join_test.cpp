@@ -179,6 +179,22 @@ TEST_F(Joining, RefusesAMachineThatHoldsMoreThanItsKeys) {
   EXPECT_THAT(refusal(), HasSubstr("joins once"));
 }
 
+TEST_F(Joining, TakesVolumesThatAreMountedAndEmpty) {
+  make_keys();
+  const fs::path home = machine.host_home("seat0-vault0");
+  for (const fs::path& volume : {home / "witness", machine.host_home("seat0-replica0") / "disks"})
+    fs::create_directories(volume / "lost+found");
+  put(home / "witness" / "planted", bytes_of("votes"));
+  EXPECT_THAT(refusal(), HasSubstr("planted is in the way"));
+  fs::remove(home / "witness" / "planted");
+  EXPECT_EQ(refusal(), "");
+}
+
+TEST_F(Joining, SendsAHostThatWasAddedLaterToTheGuide) {
+  ASSERT_TRUE(store_key_seeds(machine.host_home("seat0-vault9") / "key", {&test_key("added").seed(), 1}));
+  EXPECT_THAT(join(id, handout, machine, {}, true).error().message, HasSubstr("join with no key"));
+}
+
 TEST_F(Joining, DoesNotTakeAnUnreadableListOfWardensForNone) {
   // A link to itself cannot be examined, even by root.
   fs::create_symlink(handout.warden_list(), handout.warden_list());
