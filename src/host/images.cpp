@@ -89,7 +89,36 @@ Expected<Compilation> file_compilation(const fs::path& folder, const fs::path& s
   return compilation;
 }
 
+std::vector<ImageFile> files_in(const ImageList& list) {
+  std::vector<ImageFile> files;
+  for (const Compilation& compilation : list.compilations) {
+    files.insert(files.end(), compilation.programs.begin(), compilation.programs.end());
+    files.insert(files.end(), compilation.allocators.begin(), compilation.allocators.end());
+  }
+  return files;
+}
+
+Expected<> copy_listed(const ImageList& list, const fs::path& source, const fs::path& store) {
+  for (const ImageFile& file : files_in(list)) {
+    const auto bytes = load_approved(source, file);
+    KEELHOLD_TRY(bytes);
+    if (!fs::exists(path_of(store, file)))
+      KEELHOLD_TRY(store_file(path_of(store, file), *bytes, Readers::everyone));
+  }
+  return {};
+}
+
+// Fails unless `source` is itself a store. Whose it is does not matter, since a list that is made from it is
+// signed anew.
+Expected<Approval> approval_in(const fs::path& source) {
+  return load_file(source / approval_name, max_approval_bytes).and_then(decode<Approval>);
+}
+
 Expected<std::vector<Compilation>> file_compilations(const fs::path& source, const fs::path& store) {
+  if (const auto kept = approval_in(source)) {
+    if (!store.empty()) KEELHOLD_TRY(copy_listed(kept->list, source, store));
+    return kept->list.compilations;
+  }
   std::vector<std::future<Expected<Compilation>>> filing;
   for (const fs::path& folder : entries_of(source))
     filing.push_back(std::async(std::launch::async, file_compilation, folder, store));
@@ -101,15 +130,6 @@ Expected<std::vector<Compilation>> file_compilations(const fs::path& source, con
   }
   if (compilations.empty()) return failure("there are no images in {}: run make first", source.string());
   return compilations;
-}
-
-std::vector<ImageFile> files_in(const ImageList& list) {
-  std::vector<ImageFile> files;
-  for (const Compilation& compilation : list.compilations) {
-    files.insert(files.end(), compilation.programs.begin(), compilation.programs.end());
-    files.insert(files.end(), compilation.allocators.begin(), compilation.allocators.end());
-  }
-  return files;
 }
 
 // Runs `check` for all of them at once.
@@ -205,12 +225,7 @@ Expected<ImageList> file_images(const Cluster& cluster, const fs::path& source, 
 Expected<ImageList> carry_images(const Cluster& lost, const fs::path& source, const fs::path& store) {
   const auto last = load_approval(lost, source / approval_name);
   KEELHOLD_TRY(last);
-  for (const ImageFile& file : files_in(last->list)) {
-    const auto bytes = load_approved(source, file);
-    KEELHOLD_TRY(bytes);
-    if (!fs::exists(path_of(store, file)))
-      KEELHOLD_TRY(store_file(path_of(store, file), *bytes, Readers::everyone));
-  }
+  KEELHOLD_TRY(copy_listed(last->list, source, store));
   return ImageList{1, last->list.compilations};
 }
 
@@ -226,6 +241,7 @@ Expected<> check_runnable(const ImageList& list, const fs::path& store, bool is_
 }
 
 Expected<> check_runnable(const fs::path& source, bool is_drill) {
+  if (const auto kept = approval_in(source)) return check_runnable(kept->list, source, is_drill);
   const auto compilations = compilations_in(source);
   KEELHOLD_TRY(compilations);
   return check_each(*compilations, [&](const Compilation& compilation) {

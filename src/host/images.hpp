@@ -36,7 +36,7 @@ bool follows(const ImageList& list, const ImageList& last);
 Expected<ImageList> list_in_force(const Cluster& cluster, const std::filesystem::path& store);
 
 // Files `source`/<compilation>/{<program>.o,<allocator>.a} in the store. Returns the list that would approve
-// those and no others.
+// those and no others. If `source` is another store, they are the ones in its list.
 Expected<ImageList> file_images(const Cluster& cluster, const std::filesystem::path& source,
                                 const std::filesystem::path& store);
 
