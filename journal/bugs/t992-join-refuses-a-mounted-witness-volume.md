@@ -8,7 +8,7 @@
 
 **Fix.** Folders in a home are accepted. Files and links in them are still refused. The guide says when to mount.
 
-It now also says what the units keep read-only or hidden, and that a `store` elsewhere needs `ReadWritePaths=`. That is from reading the units, which were not run.
+It now also says what the units keep read-only or hidden, and that a `store` elsewhere needs `ReadWritePaths=`. A model testing the operator's pages saw such a store fail under the real unit.
 The page on S3 gives the bucket's file to the agent's user: as root had made it, no unit could read it.
 
 **Tests.** `Joining.TakesVolumesThatAreMountedAndEmpty`; in the soak, `test_services_that_are_not_root_run_on_volumes_and_behind_links`.

@@ -289,6 +289,13 @@ Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config,
   return {};
 }
 
+Expected<> let_units_reach_homes(const ClusterDirectory& directory) {
+  for (const fs::path& folder : {directory.root(), directory.wardens(), directory.hosts()}) {
+    if (fs::exists(folder)) KEELHOLD_TRY(let_everyone_enter(folder));
+  }
+  return {};
+}
+
 Expected<Motion> deploy(ClusterPlan plan, const std::optional<fs::path>& images,
                         const ClusterDirectory& directory, const Ancestor* ancestor) {
   KEELHOLD_TRY(check_plan(plan));
@@ -323,6 +330,7 @@ Expected<Motion> deploy(ClusterPlan plan, const std::optional<fs::path>& images,
     KEELHOLD_TRY(store_file(directory.gateway_public_keys(), encode(keys->gateways), Readers::everyone));
   if (!plan.keys) {
     for (const WardenConfig& seat : *configs) KEELHOLD_TRY(write_seat(plan, seat, directory));
+    if (!plan.one_machine) KEELHOLD_TRY(let_units_reach_homes(directory));
   }
   KEELHOLD_TRY(store_plan(plan, directory.plan()));
   KEELHOLD_TRY(store_file(directory.genesis(), encode(genesis), Readers::everyone));

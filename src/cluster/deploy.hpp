@@ -26,6 +26,9 @@ Expected<std::vector<WardenConfig>> configure_seats(const Cluster& cluster, cons
 // Writes the seat's warden.toml, and any missing agent.toml of its hosts whose keys are in `directory`.
 Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config, const ClusterDirectory& directory);
 
+// systemd hands each home to its unit's user, and leaves the folders above as somebody's umask made them.
+Expected<> let_units_reach_homes(const ClusterDirectory& directory);
+
 // Passes on to the wardens' configurations what may change in a plan. Turns are counted from now.
 Expected<> reschedule(const ClusterPlan& plan, const ClusterDirectory& directory);
 

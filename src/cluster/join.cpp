@@ -184,10 +184,7 @@ Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<f
   for (const WardenConfig& seat : *seats) KEELHOLD_TRY(write_seat(*plan, seat, directory));
   if (!duties->hosts.empty() && !upgrade)
     KEELHOLD_TRY(provision(*cluster, *seats, directory, duties->hosts, handout.recovered()));
-  // systemd hands each home to its unit's user, and leaves the folders above as `make-key`'s umask made them.
-  for (const fs::path& folder : {directory.root(), directory.wardens(), directory.hosts()}) {
-    if (fs::exists(folder)) KEELHOLD_TRY(let_everyone_enter(folder));
-  }
+  KEELHOLD_TRY(let_units_reach_homes(directory));
   // Last, since nothing starts without it.
   KEELHOLD_TRY(store_file(directory.genesis(), encode(cluster->genesis()), Readers::everyone));
   return duties->homes;

@@ -14,6 +14,7 @@
 #include "ledger/preload.hpp"
 #include "os/cluster_files.hpp"
 #include "os/disk_files.hpp"
+#include "os/ownership.hpp"
 #include "os/threads.hpp"
 #include "os/units.hpp"
 #include "storage/checkpoint_file.hpp"
@@ -240,6 +241,11 @@ Expected<std::size_t> provision(const Cluster& cluster, const std::vector<Warden
   if (!fs::exists(recovered / stores_kept_mark)) KEELHOLD_TRY(check_room(cluster, disks.stores));
   KEELHOLD_TRY(cluster.genesis().descent ? write_recovered_disks(cluster, recovered, disks)
                                          : write_disks(cluster, directory, disks));
+  // On a machine that has served before, systemd has handed the stores over already, and does not do so again.
+  for (const fs::path& store : disks.stores) {
+    if (is_bucket_file(store)) continue;
+    KEELHOLD_TRY(give_to_owner_of(store.parent_path() == directory.stores() ? directory.stores() : store, store));
+  }
   for (const auto& [seat, home] : disks.witnesses) {
     const auto files = open_disk_files(witness_directory(home));
     KEELHOLD_TRY(files);

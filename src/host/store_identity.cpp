@@ -144,6 +144,18 @@ Expected<> StoreIdentity::check_present(const std::optional<Record>& known) cons
                  store_.string());
 }
 
+bool StoreIdentity::open_if_own() {
+  const auto place = place_of_store(store_);
+  if (!place) return false;
+  auto opened = open_store(store_);
+  if (!opened) return false;
+  const auto marks = opened->reader->copies(owner_mark(cluster_, seat_).id);
+  if (!marks || marks->empty()) return false;
+  open_ = std::move(*opened);
+  place_ = *place;
+  return true;
+}
+
 Expected<AdoptedStore> StoreIdentity::adopt() {
   const auto known = load_record();
   KEELHOLD_TRY(known);

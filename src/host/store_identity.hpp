@@ -31,6 +31,9 @@ class StoreIdentity {
 
   // Makes the store only if this host has had none at that path, and marks it if it is nobody's yet.
   Expected<AdoptedStore> adopt();
+  // For a command, if that fails: true if the store has this seat's mark. It passes over the record, since
+  // an agent's unit has mount points that no other process sees.
+  bool open_if_own();
   // Of the store that was last adopted.
   Expected<> mark_filled();
   // The same, on an operator's word. It also gives up what no seat can supply now.

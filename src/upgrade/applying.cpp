@@ -14,6 +14,7 @@
 #include "os/clock.hpp"
 #include "os/disk_files.hpp"
 #include "os/movable.hpp"
+#include "os/ownership.hpp"
 #include "os/threads.hpp"
 #include "upgrade/default_notes.hpp"
 #include "upgrade/home_census.hpp"
@@ -47,23 +48,6 @@ void remove_leftovers_of(const fs::path& file) {
   for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(file.parent_path()), {})) {
     if (path.native().starts_with(prefix)) fs::remove(path);
   }
-}
-
-// Each unit has a user of its own, who could not use what root has written.
-Expected<> give_to_owner_of(const fs::path& home, const fs::path& tree) {
-  struct stat owner{};
-  if (::stat(home.c_str(), &owner) != 0) return system_failure("cannot look at", home.native());
-  if (::geteuid() != 0 || owner.st_uid == 0) return {};
-  if (::chown(tree.c_str(), owner.st_uid, owner.st_gid) != 0)
-    return system_failure("cannot change the owner of", tree.native());
-  for (fs::recursive_directory_iterator entry(tree), end; entry != end; ++entry) {
-    if (entry->path().filename() == before_upgrade_name) entry.disable_recursion_pending();
-    if (::lchown(entry->path().c_str(), owner.st_uid, owner.st_gid) != 0)
-      return system_failure("cannot change the owner of", entry->path().native());
-  }
-  const Descriptor folder(::open(tree.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || ::syncfs(folder.get()) != 0) return system_failure("cannot sync", tree.native());
-  return {};
 }
 
 class Applier {
@@ -325,7 +309,7 @@ class Applier {
   Expected<> convert(const Home& home) {
     KEELHOLD_TRY(std::visit([&](const auto& config) { return convert(home.path, config); }, home.config));
     KEELHOLD_TRY(note_converted_files(home));
-    KEELHOLD_TRY(give_to_owner_of(home.path, home.path));
+    KEELHOLD_TRY(give_to_owner_of(home.path, home.path, before_upgrade_name));
     return store_file(home.path / upgrade_mark_name, encode(digest_of(terms_)), Readers::everyone);
   }
 

@@ -2,12 +2,15 @@
 
 import json
 import shutil
+import stat
 import subprocess
 
 import pytest
 
 from harness import KEELHOLD, Cluster, keelhold, wait_until
+from harness.images import small_images
 from harness.machines import Machines, People, admin, join, make_key, wait_until_whole
+from test_plans import EXAMPLE
 from test_private_files import umask
 
 NOBODY = 65534
@@ -64,6 +67,66 @@ def test_upgrade_does_not_call_a_read_only_home_running(mounts, old_cluster, req
     make_read_only(home, request)
     refusal = keelhold("upgrade", "--dir", old.dir, check=False).stderr
     assert str(home) in refusal and "Read-only file system" in refusal and "running" not in refusal
+
+
+def deploy_trial(scratch, settings=""):
+    (scratch / "plan.toml").write_text(settings + EXAMPLE)
+    keelhold("deploy", "--plan", scratch / "plan.toml", "--dir", scratch / "D", "--images", small_images(scratch / "built", "v"))
+    return scratch / "D"
+
+
+def hand_over(*folders):
+    subprocess.run(["chown", "-R", f"{NOBODY}:{NOBODY}", *folders], check=True)
+
+
+def owners_in(folder):
+    return {path.stat().st_uid for path in folder.rglob("*")}
+
+
+def test_a_trial_under_a_strict_umask_shuts_no_unit_out(scratch):
+    with umask(0o077):
+        trial = deploy_trial(scratch)
+    assert all(folder.stat().st_mode & stat.S_IXOTH for folder in (trial, trial / "hosts", trial / "wardens"))
+    assert not any(key.stat().st_mode & 0o077 for key in [*trial.glob("*/*/key*"), *trial.glob("keys/*")])
+
+
+def test_a_clusters_images_can_found_another(scratch):
+    trial = deploy_trial(scratch)
+    again = ["deploy", "--plan", scratch / "plan.toml", "--images", trial / "images", "--dir"]
+    keelhold(*again, scratch / "new")
+    old, new = ({file.relative_to(top): file.read_bytes() for file in top.glob("images/*/*")} for top in (trial, scratch / "new"))
+    assert old and new == old
+    next(trial.glob("images/*/keelhold-door.o")).write_text("damaged")
+    assert "not the image that was approved" in keelhold(*again, scratch / "bad", check=False).stderr
+
+
+def test_root_fills_a_store_for_the_unit_that_has_the_stores(mounts, scratch):
+    trial = deploy_trial(scratch, 'history = "100KB"\nsegment_bits = 8\n')
+    (trial / "stores").mkdir()
+    hand_over(trial / "stores")
+    keelhold("provision", "--dir", trial, "--host", "seat0-vault0")
+    assert any(trial.glob("stores/seat0/segment/*")) and owners_in(trial / "stores") == {NOBODY}
+
+
+@pytest.mark.parametrize("is_under_unit", [False, True])
+def test_root_accepts_a_units_store(mounts, scratch, is_under_unit):
+    scratch.chmod(0o755)
+    trial = deploy_trial(scratch)
+    home, store = trial / "hosts/seat0-vault0", trial / "stores/seat0"
+    accept = ["store", "accept", "--config", home / "agent.toml"]
+    keelhold(*accept)
+    shutil.rmtree(store / "owner/1")
+    # Inside the unit `stores` is a mount point, so this is what its agent records.
+    record = f'"{store}"\n"{store.parent if is_under_unit else ""}"\n0\n'
+    (home / "store-in-use").write_text(record)
+    hand_over(home, store.parent)
+    with umask(0o077):
+        keelhold(*accept)
+    assert any(store.glob("owner/1/*")) and owners_in(store) == {NOBODY}
+    assert (home / "store-in-use").read_text() == record
+    if is_under_unit:
+        shutil.rmtree(store / "owner")
+        assert "nothing is mounted" in keelhold(*accept, check=False).stderr and not any(store.iterdir())
 
 
 @pytest.mark.soak

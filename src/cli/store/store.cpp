@@ -3,6 +3,7 @@
 #include "cli/command.hpp"
 #include "host/store_identity.hpp"
 #include "os/cluster_files.hpp"
+#include "os/ownership.hpp"
 #include "os/threads.hpp"
 #include "vault/s3/s3_store.hpp"
 #include "vault/s3/sealing.hpp"
@@ -59,8 +60,11 @@ Expected<> accept(const std::filesystem::path& agent_config, Output& output) {
   if (config->role != Role::vault) return failure("{} has no store: name a vault host's file", config->name);
   const auto cluster = load_cluster(config->genesis);
   KEELHOLD_TRY(cluster);
-  StoreIdentity identity(*cluster, *config, std::filesystem::canonical(agent_config).parent_path());
-  KEELHOLD_TRY(identity.adopt());
+  const std::filesystem::path home = canonical(agent_config).parent_path();
+  if (!is_bucket_file(config->store)) KEELHOLD_TRY(become_owner_of(home));
+  StoreIdentity identity(*cluster, *config, home);
+  if (const auto adopted = identity.adopt(); !adopted && !identity.open_if_own())
+    return tl::unexpected(adopted.error());
   KEELHOLD_TRY(identity.accept());
   output.json = {{"store", config->store.string()}};
   output.say("{} now counts as the store of seat {}, whatever it lacks.", config->store.string(),
