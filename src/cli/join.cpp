@@ -52,7 +52,7 @@ Action join_command(CLI::App& command) {
     const auto changes = hosts_changed_in(ClusterDirectory(options->handout), directory);
     if (changes.empty()) return {};
     output.json["changes_left_out"] = changes;
-    output.say("This machine has the hosts as they were founded. The copy says, unsigned, that since then:");
+    output.say("This machine has the cluster as it was founded. The copy says, unsigned, that since then:");
     for (const std::string& change : changes) output.say("  {}", change);
     output.say(
         "Check that with their owners. Then list each new address in agent.toml, under more_replicas, more_vaults or "

@@ -74,6 +74,12 @@ std::vector<std::string> hosts_changed_in(const ClusterDirectory& handout, const
         lines.push_back(fmt::format("{:?} has moved to {}", name, to_string(address)));
       if (key != founded.agents[host].key) lines.push_back(fmt::format("{:?} has a new key", name));
     }
+    WardenConfig rest = later.value_or(founded);
+    rest.genesis = founded.genesis;
+    rest.agents = founded.agents;
+    rest.settings.hosts = founded.settings.hosts;
+    if (to_toml(rest) != to_toml(founded))
+      lines.push_back(fmt::format("seat {}'s warden.toml has other settings", founded.settings.seat));
   }
   return lines;
 }

@@ -22,8 +22,9 @@ struct HostChange {
 Expected<std::vector<HostChange>> take_on_new_hosts(const Cluster& cluster, Seat seat, HostKeys given,
                                                     const ClusterDirectory& directory);
 
-// A line for each host that the handout's wardens' configurations describe otherwise than those which `join`
-// has just written. Nobody has signed the handout's, so they are only for the machine's owner to check.
+// A line for each host or seat that the handout's wardens' configurations describe otherwise than those which
+// `join` has just written. Nobody has signed the handout's, so they are only for the machine's owner to
+// check.
 std::vector<std::string> hosts_changed_in(const ClusterDirectory& handout, const ClusterDirectory& joined);
 
 }  // namespace keelhold

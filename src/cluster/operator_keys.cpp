@@ -44,6 +44,10 @@ Expected<PublicKey> make_key(const fs::path& file) {
   const SigningKey key = fresh_key();
   KEELHOLD_TRY(store_key_seeds(file, {&key.seed(), 1}));
   KEELHOLD_TRY(hand_to_unit(file));
+  // A host that is added makes its key after `join` has opened the folders above the homes.
+  const fs::path homes = fs::absolute(file).parent_path().parent_path();
+  if (homes.filename() == "hosts" && fs::exists(homes.parent_path() / "genesis"))
+    KEELHOLD_TRY(let_everyone_enter(homes));
   return key.public_key();
 }
 

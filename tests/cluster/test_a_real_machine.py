@@ -39,10 +39,12 @@ def test_join_names_the_hosts_that_have_changed_and_believes_none(scratch, reque
     replaced = admin("show", machines.dir(part) / part / "key")["public_key"]
     config.write_text(founded.replace(replaced, make_key(scratch / "a")).replace(".14:9000", ".14:9100") + (
         f'[[host]]\nname = "seat1-vault2"\nrole = "vault"\nagent = "127.0.0.9:9000"\nkey = "{make_key(scratch / "b")}"\n'))
+    config.write_text(f'watcher_key = "{make_key(scratch / "c")}"\n' + config.read_text())
     identity = admin("show", cluster.dir / "genesis")["cluster"]
     said = keelhold("join", "--from", cluster.dir, "--cluster", identity, "--dir", scratch / "heir", "--json")
     assert [line.split(" 127.")[0] for line in json.loads(said.stdout).get("changes_left_out", [])] == [
-        '"seat1-replica1" has a new key', '"seat1-replica2" has moved to', '"seat1-vault2" was added at']
+        '"seat1-replica1" has a new key', '"seat1-replica2" has moved to', '"seat1-vault2" was added at',
+        "seat 1's warden.toml has other settings"]
     assert (scratch / "heir/wardens/seat1/warden.toml").read_text() == founded
 
 
@@ -88,6 +90,14 @@ def test_a_trial_under_a_strict_umask_shuts_no_unit_out(scratch):
         trial = deploy_trial(scratch)
     assert all(folder.stat().st_mode & stat.S_IXOTH for folder in (trial, trial / "hosts", trial / "wardens"))
     assert not any(key.stat().st_mode & 0o077 for key in [*trial.glob("*/*/key*"), *trial.glob("keys/*")])
+
+
+def test_an_added_hosts_key_shuts_no_unit_out(scratch):
+    (scratch / "genesis").touch()
+    with umask(0o077):
+        make_key(scratch / "hosts/seat0-vault2/key")
+    assert (scratch / "hosts").stat().st_mode & stat.S_IXOTH
+    assert not (scratch / "hosts/seat0-vault2").stat().st_mode & 0o077
 
 
 def test_a_clusters_images_can_found_another(scratch):
