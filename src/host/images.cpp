@@ -24,6 +24,8 @@ constexpr const char* approval_name = "approved";
 constexpr std::size_t max_approval_bytes = 64 * kib;
 constexpr std::size_t max_program_bytes = 512 * mib;
 constexpr std::size_t shelf_name_length = 16;
+// attack::BackDoor, as symbols spell it. An object keeps its symbols, since it has yet to be linked.
+constexpr std::string_view back_door_symbol = "6attack8BackDoor";
 
 std::string object_name(Role role) {
   return fmt::format("keelhold-{}.o", name_of(role));
@@ -87,7 +89,36 @@ Expected<Compilation> file_compilation(const fs::path& folder, const fs::path& s
   return compilation;
 }
 
+std::vector<ImageFile> files_in(const ImageList& list) {
+  std::vector<ImageFile> files;
+  for (const Compilation& compilation : list.compilations) {
+    files.insert(files.end(), compilation.programs.begin(), compilation.programs.end());
+    files.insert(files.end(), compilation.allocators.begin(), compilation.allocators.end());
+  }
+  return files;
+}
+
+Expected<> copy_listed(const ImageList& list, const fs::path& source, const fs::path& store) {
+  for (const ImageFile& file : files_in(list)) {
+    const auto bytes = load_approved(source, file);
+    KEELHOLD_TRY(bytes);
+    if (!fs::exists(path_of(store, file)))
+      KEELHOLD_TRY(store_file(path_of(store, file), *bytes, Readers::everyone));
+  }
+  return {};
+}
+
+// Fails unless `source` is itself a store. Whose it is does not matter, since a list that is made from it is
+// signed anew.
+Expected<Approval> approval_in(const fs::path& source) {
+  return load_file(source / approval_name, max_approval_bytes).and_then(decode<Approval>);
+}
+
 Expected<std::vector<Compilation>> file_compilations(const fs::path& source, const fs::path& store) {
+  if (const auto kept = approval_in(source)) {
+    if (!store.empty()) KEELHOLD_TRY(copy_listed(kept->list, source, store));
+    return kept->list.compilations;
+  }
   std::vector<std::future<Expected<Compilation>>> filing;
   for (const fs::path& folder : entries_of(source))
     filing.push_back(std::async(std::launch::async, file_compilation, folder, store));
@@ -101,15 +132,6 @@ Expected<std::vector<Compilation>> file_compilations(const fs::path& source, con
   return compilations;
 }
 
-std::vector<ImageFile> files_in(const ImageList& list) {
-  std::vector<ImageFile> files;
-  for (const Compilation& compilation : list.compilations) {
-    files.insert(files.end(), compilation.programs.begin(), compilation.programs.end());
-    files.insert(files.end(), compilation.allocators.begin(), compilation.allocators.end());
-  }
-  return files;
-}
-
 // Runs `check` for all of them at once.
 Expected<> check_each(const std::vector<Compilation>& compilations,
                       const std::function<Expected<>(const Compilation&)>& check) {
@@ -121,7 +143,7 @@ Expected<> check_each(const std::vector<Compilation>& compilations,
   return {};
 }
 
-Expected<> check_links(const Compilation& compilation,
+Expected<> check_links(const Compilation& compilation, bool is_drill,
                        const std::function<Expected<Bytes>(const ImageFile&)>& load) {
   const std::array roles{Role::replica, Role::vault, Role::door};
   const auto& allocators = compilation.allocators;
@@ -136,6 +158,12 @@ Expected<> check_links(const Compilation& compilation,
     if (std::ranges::search(*object, bytes_of(mark)).empty())
       return failure("{:?} is from a release that does not store format {}: name this release's images",
                      compilation.name, stored_format);
+    if (!is_drill && !std::ranges::search(*object, bytes_of(back_door_symbol)).empty()) {
+      return failure(
+          "{} of {:?} has the drills' back door, and this cluster's plan is no drill: name the "
+          "production images",
+          name, compilation.name);
+    }
     const auto allocator = load(allocators[turn % allocators.size()]);
     KEELHOLD_TRY(allocator);
     if (const auto program = link_program(*object, *allocator, {}); !program)
@@ -197,12 +225,7 @@ Expected<ImageList> file_images(const Cluster& cluster, const fs::path& source, 
 Expected<ImageList> carry_images(const Cluster& lost, const fs::path& source, const fs::path& store) {
   const auto last = load_approval(lost, source / approval_name);
   KEELHOLD_TRY(last);
-  for (const ImageFile& file : files_in(last->list)) {
-    const auto bytes = load_approved(source, file);
-    KEELHOLD_TRY(bytes);
-    if (!fs::exists(path_of(store, file)))
-      KEELHOLD_TRY(store_file(path_of(store, file), *bytes, Readers::everyone));
-  }
+  KEELHOLD_TRY(copy_listed(last->list, source, store));
   return ImageList{1, last->list.compilations};
 }
 
@@ -210,17 +233,19 @@ Expected<std::vector<Compilation>> compilations_in(const fs::path& source) {
   return file_compilations(source, {});
 }
 
-Expected<> check_runnable(const ImageList& list, const fs::path& store) {
+Expected<> check_runnable(const ImageList& list, const fs::path& store, bool is_drill) {
   return check_each(list.compilations, [&](const Compilation& compilation) {
-    return check_links(compilation, [&](const ImageFile& file) { return load_approved(store, file); });
+    return check_links(compilation, is_drill,
+                       [&](const ImageFile& file) { return load_approved(store, file); });
   });
 }
 
-Expected<> check_runnable(const fs::path& source) {
+Expected<> check_runnable(const fs::path& source, bool is_drill) {
+  if (const auto kept = approval_in(source)) return check_runnable(kept->list, source, is_drill);
   const auto compilations = compilations_in(source);
   KEELHOLD_TRY(compilations);
   return check_each(*compilations, [&](const Compilation& compilation) {
-    return check_links(compilation, [&](const ImageFile& file) {
+    return check_links(compilation, is_drill, [&](const ImageFile& file) {
       return load_file(source / compilation.name / file.name, max_program_bytes);
     });
   });
