@@ -11,6 +11,7 @@ namespace keelhold::sim {
 namespace {
 
 constexpr u64 seed_salt = 0x726573746f7265;
+constexpr Duration operators_pause = 3s;
 
 // The one that a refusal shows to be furthest ahead.
 std::optional<Seat> seat_to_trust(const std::string& refusal) {
@@ -69,6 +70,26 @@ Restores::Restores(World& world)
       random_(stage_.random()),
       most_old_(std::size_t{stage_.cluster().f()} * (random_.percent(25) ? 1 : 2)) {
   snapshot_later();
+  forget_seats_that_vote();
+}
+
+void Restores::calm() {
+  storming_ = false;
+  for (auto& [seat, old] : old_) old.machines_due = 0;
+  confirm_true_seats_later();
+}
+
+// A seat that came back from before its handover has no member to answer a roll call, so it is as good as
+// missing.
+void Restores::confirm_true_seats_later() {
+  stage_.scheduler.after(operators_pause, [this] {
+    confirm_true_seats_later();
+    if (std::ranges::all_of(world_.seats, [](const auto& seat) { return seat->incumbent().has_value(); }))
+      return;
+    for (const auto& seat : world_.seats) {
+      if (!old_.contains(seat->seat())) seat->confirm_disks_if_asked();
+    }
+  });
 }
 
 // Up to f seats may miss all that follows, so that with the restored they make a quorum that lacks it.
@@ -95,7 +116,6 @@ void Restores::snapshot_later() {
 
 bool Restores::restore_some(std::span<const Seat> seats, const std::vector<SeatSnapshot>& by_seat) {
   if (stage_.watch.newest() == nullptr) return false;
-  forget_seats_that_vote();
   const auto spread = random_.one_of<Duration>({0s, 0s, 0s, 300ms, 3s});
   bool has_restored = false;
   for (const Seat seat : seats) {
@@ -130,6 +150,7 @@ void Restores::forget_seats_that_vote() {
            machines.incumbent().value().process()->replica()->report().executed > old.lost_through;
   };
   stage_.count("restored seats that voted again in the storm", std::erase_if(old_, votes));
+  stage_.scheduler.after(50ms, [this] { forget_seats_that_vote(); });
 }
 
 bool Restores::is_recovery_asked_for() const {

@@ -13,7 +13,7 @@ class Restores {
  public:
   explicit Restores(World& world);
 
-  void calm() { storming_ = false; }
+  void calm();
   // Only then may the cluster stay stopped.
   bool has_exceeded_f() const { return has_exceeded_f_; }
   bool is_recovery_asked_for() const;
@@ -32,6 +32,7 @@ class Restores {
   bool restore_some(std::span<const Seat> seats, const std::vector<SeatSnapshot>& by_seat);
   void restore(Seat seat, const SeatSnapshot& snapshots, Duration spread);
   void forget_seats_that_vote();
+  void confirm_true_seats_later();
   std::vector<Seat> shuffled_seats();
   void cut_off(std::span<const Seat> seats, Duration duration);
   void in_storm(Duration delay, std::function<void()> event);

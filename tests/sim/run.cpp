@@ -125,12 +125,7 @@ void give_the_word_when_asked(World& world) {
       return world.is_faulty(seat->seat()) || seat->lacks_copies();
     };
     if (std::ranges::none_of(world.seats, is_out)) return;
-    for (const auto& seat : world.seats) {
-      if (!seat->awaits_seats()) continue;
-      world.stage.note("the operators confirm the disks of seat {}", seat->seat());
-      world.stage.count("seats that needed the operators' word");
-      seat->warden()->confirm_disks();
-    }
+    for (const auto& seat : world.seats) seat->confirm_disks_if_asked();
   });
 }
 

@@ -216,6 +216,13 @@ bool SeatMachines::awaits_seats() const {
   });
 }
 
+void SeatMachines::confirm_disks_if_asked() {
+  if (!awaits_seats()) return;
+  stage_.note("the operators confirm the disks of seat {}", seat());
+  stage_.count("seats that needed the operators' word");
+  warden()->confirm_disks();
+}
+
 void SeatMachines::send_to_agent(HostId host, const ToAgent& message) {
   if (const auto* relay = std::get_if<Relay>(&message); relay != nullptr) {
     const auto* grant = std::get_if<Grant>(&relay->message);

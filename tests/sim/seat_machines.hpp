@@ -73,6 +73,7 @@ class SeatMachines final : WardenLinks {
   bool has_alarm(const std::function<bool(const Alarm&)>& matches) const;
   // Its warden says that its replica waits for absent seats, and asks for the operators' word.
   bool awaits_seats() const;
+  void confirm_disks_if_asked();
 
  private:
   struct Running {
