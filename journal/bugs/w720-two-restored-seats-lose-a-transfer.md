@@ -5,12 +5,30 @@ Seats 0, 1 and 3 go on, and serve the old balance. Nobody is hostile, and seat 2
 
 **Found by** a model testing the core on real processes. It shows in every run.
 
-**Cause.** A resumed replica takes its votes from its own disk and its own seat's witnesses, and asks nobody else. If all of those are old, it votes as if it had never locked the transfer's block.
-Two such seats and one that never saw the block make a quorum. The threat model counts a restored seat among the f faulty ones, but a seat with old disks should catch up before it votes.
+**Cause.** A resumed replica took its votes from its own disk and its own seat's witnesses, and asked nobody else. If all of those were old, it voted as if it had never locked the transfer's block.
+Two such seats and one that never saw the block make a quorum. The threat model counted a restored seat among the f faulty ones, but a seat with old disks should catch up before it votes.
 
-**Open.** The three seats see exactly what they would see after a power cut beside a dead seat, and today the cluster resumes from that unaided. So any fix must make it wait in both cases, and give the operators a way to end the wait.
-Asking the other seats once is not enough: in a model, a commit that is still in flight completes after they have answered, and a second restore then loses its block.
+**Fix.** [The roll call](../../docs/internals/restored-seats.md). Witnesses keep a mark in memory, which no snapshot has. A replica that finds too few marks does not vote until f+1 sure seats, or all the others, have answered it from two views, and it has saved their locks.
+The three seats see exactly what they would see after a power cut beside a dead seat, so they now wait in both cases. `seats_awaited` pages, and `keelhold confirm-disks` ends the wait.
 
-Until it is fixed, start no seat from snapshots unless all the others are up, and restore at most f seats at a time.
+Simpler rules fail in `spec/restores.cpp` or `spec/marks.pml`:
 
-**Test.** `RestoredSeats.TwoWaitForTheOnlySeatThatHasAConfirmedTransfer` is expected to fail.
+| Rule | Fails because |
+|---|---|
+| Ask the others once | A commit that is still in flight completes after they have answered. A second restore then loses its block |
+| Ask any 2f others | They may be the other restored seats and a laggard |
+| Count unsure answers whenever they come | Each seat in turn is restored, answers and recovers, and no answer is true |
+| Be sure on voting again | The locks may end the epoch, and the seat may have voted in the next one before |
+| Store the mark, or the operators' word | A snapshot brings it back |
+| Always ask everybody | One restart beside a dead seat stops the cluster for nothing |
+
+**Cost.** Nothing for a transfer. The rest is availability:
+- A seat that has lost power needs one change of view before it votes.
+- After a power cut that leaves at most f seats running, every seat's replica must come back. One dead host, or one hostile seat that keeps silent, stops the cluster until the operators give their word. The alarm comes after 5 s.
+- So does a missing seat at a founding, or at the first start after `recover` or `upgrade`.
+- If more than f seats are restored, and at most f have the later blocks, the cluster heals only while the locks still hold those: eight blocks, and no handover. One seat's word proves no more. Otherwise it stays stopped, and the alarm names `recover`, which keeps them.
+
+**What went wrong on the way.** The simulator showed that `votes_lost` named no step, and that a seat from before its last handover has no member left to answer. With a power cut on top, the others wait for it although every machine is up, and need the word.
+Tests that restarted with a seat missing asserted the very behaviour that loses data. Each now sees the wait and its alarm, gives the word, and demands the rest as before. The tests of a fork's proof need a false word to get their fork.
+
+**Tests.** `RestoredSeats.*`, of which `TwoWaitForTheOnlySeatThatHasAConfirmedTransfer` was the expected failure; `RollCallStalls.*`, `RollCalls.*` and `CallingReplicas.*`; `keelhold-sim --restores`; and `test_restored_seats.py`, under load at four and seven seats.

@@ -26,7 +26,7 @@ def kill(processes):
 
 @pytest.mark.parametrize("witness_was, reads", [("paused", 1), ("off", 1), pytest.param("paused", 20, id="R413")])
 def test_the_seat_with_the_true_block_keeps_it(cluster, witness_was, reads):
-    """Three whole seats come back from snapshots, which is more than any rule can bear, and spend the same money again."""
+    """Three whole seats come back from snapshots, are falsely confirmed, and spend the same money again."""
     money = cluster.shape.opening_balance
     cluster.wait_until_whole()
     restored, witness = cluster.seat_processes(*RESTORED), cluster.seat_processes(WITNESS)
@@ -46,6 +46,7 @@ def test_the_seat_with_the_true_block_keeps_it(cluster, witness_was, reads):
             for home in machines(cluster, RESTORED):
                 shutil.rmtree(home)
                 shutil.copytree(cluster.home / "snapshots" / home.name, home)
+        cluster.confirm_disks_when_asked(absent=[WITNESS])
         rival = cluster.json("transfer", 0, 2, money, "--gateway", cluster.shape.spare_gateway(0), "--timeout", 100)
         assert rival["outcome"] == "ok", "the same money is spent again"
         if witness_was == "off":

@@ -29,6 +29,7 @@ def test_the_true_disk_is_kept_though_the_others_have_sealed_its_segment(new_clu
             for home in machines(cluster, RESTORED):
                 shutil.rmtree(home)
                 shutil.copytree(cluster.home / "snapshots" / home.name, home)
+        cluster.confirm_disks_when_asked(absent=[WITNESS])
         rival = cluster.json("transfer", 0, 2, money, "--gateway", cluster.shape.spare_gateway(0), "--timeout", 100)
         assert rival["outcome"] == "ok", "the same money is spent again"
         load = cluster.start_load(800)

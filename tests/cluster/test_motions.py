@@ -38,7 +38,7 @@ def test_whoever_deploys_decides_nothing_that_the_founding_motion_does_not_show(
     disk = "hosts/seat1-replica0/disks/0"
     shutil.copy(min((trial.dir / disk).glob("checkpoint-*")), cluster.dir / disk)
 
-    cluster.up()
+    cluster.up_without(1)
     wait_until("the planted disk is replaced", lambda: cluster.seat(1)["incarnation"] > 1)
     assert "is not what the genesis file gives a new disk" in cluster.log(1)
     # Once it had been leased, a crash would have been enough to get it resumed unchecked.

@@ -64,7 +64,7 @@ def test_one_replica_with_such_a_file_is_rebuilt_under_load(cluster):
     disk = Path(cluster.seat(1)["data_dir"])
     cluster.kill_everything()
     add_a_field(disk / "lease")
-    cluster.up()
+    cluster.up_without(1)
     cluster.prove_that_it_votes(1)
     wait_until("the disk is wiped", lambda: disks.is_empty(disk))
     load.finish(all_answered=False)

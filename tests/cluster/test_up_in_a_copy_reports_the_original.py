@@ -52,5 +52,5 @@ def test_up_does_not_count_a_seat_that_cannot_start(new_cluster):
     cluster = new_cluster(doors=0)
     cluster.down()
     (cluster.dir / "wardens" / "seat2" / "key").unlink()
-    said = cluster.run("up", "--detach").stdout
+    said = cluster.up_without(2)
     assert "4 replicas serve" not in said and "not all 4" in said

@@ -254,7 +254,11 @@ def test_a_warden_without_a_state_is_upgraded(network, old_cluster, lost):
         signed = bytes.fromhex(motion.read_text().split(":")[1])
         (old.dir / "warden-list").write_bytes(signed[len((old.dir / "genesis").read_bytes()) + 1:])
     old.upgrade()
-    old.start()
+    if lost == "state":
+        old.start()
+    else:
+        old.cluster.up_without(3)
+        old.wait_until_whole()
     old.check_serves_as_before()
     assert old.cluster.seat(3)["incarnation"] > (10**6 if lost == "state" else 10**9)
 

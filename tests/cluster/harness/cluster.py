@@ -2,6 +2,7 @@
 
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 
 from .load import Load
@@ -37,6 +38,13 @@ class Cluster:
         """Creates the cluster, or starts it again."""
         flags = [] if self.dir.exists() and any(self.dir.iterdir()) else _as_arguments(self._flags)
         self.run("up", "--detach", *flags, *more_flags)
+
+    def up_without(self, *absent):
+        """Starts it again, though these seats' replicas cannot start. Returns what `up` says once the others are confirmed."""
+        with ThreadPoolExecutor(1) as pool:
+            starting = pool.submit(self.run, "up", "--detach")
+            self.confirm_disks_when_asked(absent)
+            return starting.result().stdout
 
     def down(self):
         self.run("down")

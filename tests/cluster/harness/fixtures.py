@@ -113,7 +113,9 @@ class Fixture:
                 self.start_machine(machine, program)
         if without:
             self.cluster.confirm_disks_when_asked(absent=without)
+        self.wait_until_whole(program, without)
 
+    def wait_until_whole(self, program=KEELHOLD, without=()):
         def is_whole():
             status = json.loads(run(program, ["status", "--dir", self.dir, "--json"], check=False).stdout)
             return all(seat["voting"] and seat["history_complete"]
