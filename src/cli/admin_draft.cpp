@@ -1,5 +1,7 @@
 #include "cli/admin_draft.hpp"
 
+#include <iostream>
+
 #include "cli/options.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/plain_words.hpp"
@@ -45,7 +47,11 @@ Expected<> run(const Draft<Motion>& draft, const DraftOptions& options, Output& 
   auto motion = draft(*cluster, options, output);
   KEELHOLD_TRY(motion);
   motion->sign(*keys);
-  return submit(*motion, options, to_ask_again(motion->matter, options), output);
+  const std::string advice = to_ask_again(motion->matter, options);
+  // No file has this order, and the JSON comes too late for a command that is killed.
+  if (output.as_json && !advice.empty())
+    std::cerr << fmt::format("If this is interrupted, ask again by {}.\n", advice);
+  return submit(*motion, options, advice, output);
 }
 
 }  // namespace

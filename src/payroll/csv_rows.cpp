@@ -19,7 +19,7 @@ struct Reading {
 void on_cell(void* text, std::size_t size, void* context) {
   CsvRow& row = static_cast<Reading*>(context)->row;
   const std::string_view cell(static_cast<const char*>(text), size);
-  if (cell.find_first_of("\r\n") != std::string_view::npos) row.of_several_lines.push_back(row.cells.size());
+  if (cell.find_first_of("\r\n") != std::string_view::npos) row.of_several_lines.emplace_back(cell);
   row.cells.emplace_back(trimmed(cell));
 }
 

@@ -52,7 +52,7 @@ void Payroll::take_earlier(const RecordedCall& call) {
   for (std::size_t index = 0; index < call.operations.size(); ++index) {
     const auto* transfer = std::get_if<MakeTransfer>(&call.operations[index]);
     if (transfer != nullptr && call.result.verdict_of(index) != Verdict::ok)
-      declined_.insert(encode(*transfer));
+      declined_[encode(*transfer)] = call.result.position + index;
     if (transfer == nullptr || call.result.verdict_of(index) != Verdict::ok) continue;
     record(strays_.emplace_back(PayrollRow{0, *transfer}), RowStatus::already_paid, call.result, index);
     ++progress_;
@@ -62,7 +62,7 @@ void Payroll::take_earlier(const RecordedCall& call) {
 
 // Returns how many strays got a row. Equal ones pair off in order.
 template <class Project>
-std::size_t Payroll::match_by(Project project, const std::set<Bytes>& left_out) {
+std::size_t Payroll::match_by(Project project, const std::map<Bytes, Position>& left_out) {
   if (strays_.empty()) return 0;
   std::vector<PayrollRow*> open;
   for (PayrollRow& row : rows_) {
@@ -96,8 +96,17 @@ void Payroll::match() {
   };
   match_by([&](const MakeTransfer& one) { return std::pair(payment(one), one.details.credit_member); });
   match_by(payment, declined_);
-  reworded_ += match_by([](const MakeTransfer& one) { return std::tie(one.credit, one.amount, one.debit); },
-                        declined_);
+  const auto movement = [](const MakeTransfer& one) { return std::tuple(one.credit, one.amount, one.debit); };
+  reworded_ += match_by(movement, declined_);
+  if (strays_.empty()) return;
+  std::map<std::tuple<AccountId, Amount, AccountId>, Position> last_paid;
+  for (const PayrollRow& stray : strays_) last_paid[movement(stray.transfer)] = stray.position;
+  for (PayrollRow& row : rows_) {
+    const auto decline = declined_.find(encode(row.transfer));
+    if (row.status == RowStatus::unpaid && decline != declined_.end() &&
+        decline->second < last_paid[movement(row.transfer)])
+      row.status = RowStatus::unknown;
+  }
 }
 
 std::vector<CallOperation> Payroll::begin_batch() {

@@ -8,7 +8,7 @@
 // gets that key first, nothing of this run's batch is paid, and it takes in the winner's instead. See
 // journal/pay-file.md.
 
-#include <set>
+#include <map>
 
 #include "client/core/call_fetcher.hpp"
 
@@ -59,7 +59,8 @@ class Payroll {
   // Takes in the next batch, which another run sent. Call match() after the last.
   void take_earlier(const RecordedCall& call);
   // Gives each payment of those batches a row: an equal one, or else one with its accounts and amount. A row
-  // that was declined just as it stands is not another payment with changed texts.
+  // that was declined just as it stands is not an earlier payment with changed texts. It may be a later
+  // one, and is then unknown.
   void match();
   // Rows that were matched despite other texts, as after a spreadsheet has dropped leading zeros.
   std::size_t reworded() const { return reworded_; }
@@ -75,13 +76,13 @@ class Payroll {
 
  private:
   template <class Project>
-  std::size_t match_by(Project project, const std::set<Bytes>& left_out = {});
+  std::size_t match_by(Project project, const std::map<Bytes, Position>& left_out = {});
 
   std::vector<PayrollRow> rows_;
   std::vector<PayrollRow> strays_;
-  std::set<Bytes> declined_;        // the encoded transfers
-  std::vector<std::size_t> batch_;  // indexes of the rows in flight
-  std::size_t next_row_ = 0;        // none before it is unpaid
+  std::map<Bytes, Position> declined_;  // the last decline of each encoded transfer
+  std::vector<std::size_t> batch_;      // indexes of the rows in flight
+  std::size_t next_row_ = 0;            // none before it is unpaid
   u64 batches_ = 0;
   std::size_t reworded_ = 0;
   std::size_t progress_ = 0;

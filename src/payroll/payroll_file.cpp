@@ -16,6 +16,7 @@ constexpr std::array<std::string_view, 7> field_names{
 
 constexpr std::size_t max_bytes_before_header = 64 * kib;
 constexpr std::size_t max_quoted_bytes = 60;
+constexpr std::size_t max_commas_in_amount = 6;
 
 // With escapes, so that a cell can neither break a line of the report nor drive the terminal.
 std::string in_quotes(std::string_view cell) {
@@ -96,6 +97,21 @@ Expected<> check_header(const Header& header, const PayrollLayout& layout) {
   return failure("name the paying account either in a column `debit` or with --debit, but not in both");
 }
 
+// In the file's format, or as 1,234.56 in any currency, which people type into a file of any format.
+bool is_amount_with_decimals(std::string_view text, const AmountFormat& format) {
+  if (format.has_decimals(text) && format.parse(text)) return true;
+  static const AmountFormat typed = AmountFormat::like("1,234.56").value_or(AmountFormat{});
+  constexpr std::string_view digits = "0123456789";
+  return typed.has_decimals(text) &&
+         typed.parse(text.substr(0, text.find_last_of(digits) + 1).substr(text.find_first_of(digits)));
+}
+
+struct SplitAmount {
+  std::size_t row = 0;
+  std::string joined;
+  bool has_decimals = false;
+};
+
 // Reads one row, and gathers all that is wrong with it.
 class RowReader {
  public:
@@ -110,8 +126,8 @@ class RowReader {
     }
     if (row_.cells.size() < width && !row_.has_line_end)
       return failure("the file ends within it, and may have been cut short");
-    for (const std::size_t column : row_.of_several_lines) {
-      const std::string& text = row_.cells[column];
+    for (std::string_view text : row_.of_several_lines) {
+      text = text.substr(0, text.find_last_not_of(' ') + 1);
       // A ditto mark has a cell to itself, so a separator comes just before the one that closes.
       if (!text.ends_with(header_.separator) &&
           std::cmp_less(std::ranges::count(text, header_.separator) + 1, row_.cells.size()))
@@ -119,7 +135,7 @@ class RowReader {
       return failure(
           "{} may be further rows, between two stray quotation marks or ditto marks: remove those, or the "
           "cell's line breaks",
-          in_quotes(row_.cells[column]));
+          in_quotes(text));
     }
     // A text such as "Invoice total" is no label.
     const auto is_label = [&](const std::string& text) {
@@ -149,20 +165,21 @@ class RowReader {
   bool looks_like_payment() const { return parse_whole_number(cell(credit)) && !cell(amount).empty(); }
 
   // Its amount and the next cells, if they could be one number that commas have cut up.
-  std::optional<std::string> split_amount() const {
+  std::optional<SplitAmount> split_amount() const {
     const std::size_t next = header_.columns.find(amount)->second + 1;
     if (header_.separator != ',' || next >= row_.cells.size() || row_.cells[next].empty())
       return std::nullopt;
     if (layout_.amounts.has_decimals(cell(amount))) return std::nullopt;
-    const std::string& rest = row_.cells[next];
-    std::string joined = fmt::format("{},{}", cell(amount), rest);
-    for (std::size_t more = next + 1; more < row_.cells.size(); ++more) {
-      std::string longer = fmt::format("{},{}", joined, row_.cells[more]);
-      if (!layout_.amounts.parse(longer)) break;
-      joined = std::move(longer);
+    std::string joined(cell(amount));
+    for (std::size_t more = next; more < std::min(row_.cells.size(), next + max_commas_in_amount); ++more) {
+      joined += ',' + row_.cells[more];
+      if (is_amount_with_decimals(joined, layout_.amounts)) return SplitAmount{row_.number, joined, true};
     }
+    const std::string& rest = row_.cells[next];
+    joined = fmt::format("{},{}", cell(amount), rest);
     const bool is_group = rest.size() <= 3 && parse_whole_number(rest);
-    return is_group || layout_.amounts.parse(joined) ? std::optional(std::move(joined)) : std::nullopt;
+    if (!is_group && !layout_.amounts.parse(joined)) return std::nullopt;
+    return SplitAmount{row_.number, joined};
   }
 
   // For a row that is not bad.
@@ -231,7 +248,7 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
     if (!heading.empty()) file.ignored_columns.push_back(heading.substr(0, max_quoted_bytes));
   }
   // A split amount gives its row a cell too many, unless the header has one to spare.
-  std::vector<std::pair<std::size_t, std::string>> split_amounts;
+  std::vector<SplitAmount> split_amounts;
   bool has_spare_cell = header->row.cells.back().empty();
   std::set<std::size_t> unheaded;
   const auto add = [&](const CsvRow& row) {
@@ -247,7 +264,7 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
       transfer = failure("account {} would pay itself", transfer->debit);
     if (!transfer) return file.bad_rows.push_back({row.number, std::move(transfer.error().message)});
     has_spare_cell = has_spare_cell || row.cells.size() < header->row.cells.size();
-    if (auto joined = reader.split_amount()) split_amounts.emplace_back(row.number, std::move(*joined));
+    if (auto split = reader.split_amount()) split_amounts.push_back(std::move(*split));
     for (std::size_t column = 0; column < row.cells.size(); ++column) {
       if (header->row.cells[column].empty() && !row.cells[column].empty()) unheaded.insert(column);
     }
@@ -257,9 +274,8 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
   KEELHOLD_TRY(read_csv(text, header->separator, add));
   for (const std::size_t column : unheaded)
     file.ignored_columns.push_back(fmt::format("column {}", column + 1));
-  for (const auto& [number, joined] : split_amounts) {
+  for (const auto& [number, joined, has_decimals] : split_amounts) {
     // The cuts themselves may have filled every short row. Then only the next cell's decimals give one away.
-    const bool has_decimals = layout.amounts.has_decimals(joined) && layout.amounts.parse(joined);
     if (!has_spare_cell && !has_decimals) continue;
     file.bad_rows.push_back(
         {number,

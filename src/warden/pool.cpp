@@ -96,6 +96,7 @@ Pool::Pool(const Cluster& cluster, const WardenSettings& settings, const Signing
 
 void Pool::on_report(HostId host, AgentReport report) {
   if (host >= hosts_.size()) return;
+  overtake_serials(host, report);
   const Host& last = hosts_[host];
   const bool has_same_list =
       last.report && last.report->host.image_list_version == report.host.image_list_version;
@@ -111,6 +112,25 @@ void Pool::on_report(HostId host, AgentReport report) {
       // One that is known to be down is passed over only for as long as it is.
       if (has_witness(witness.contact.host)) unreached_.on_status(host, witness, runtime_.now());
     }
+  }
+}
+
+// An agent that ran on while this warden was set back ignores orders until their serials pass those that it has
+// taken. They are sent again under new ones, so it gets just what it would have got after a restart.
+void Pool::overtake_serials(HostId host, const AgentReport& report) {
+  // No agent's word uses up more than half of the term's serials.
+  const u64 limit = state_.last_serial - state_.last_serial % incarnations_per_term + incarnations_per_term / 2;
+  for (const BayReport& said : report.bays) {
+    if (said.serial >= limit) continue;
+    state_.last_serial = std::max(state_.last_serial, said.serial);
+    WardenState::for_each_disk(state_, [&](Disk& disk) {
+      const bool is_ignored = disk.order.serial != 0 && disk.order.serial < said.serial;
+      if (disk.place != Place{host, said.bay} || disk.grant || !is_ignored) return;
+      disk.order.serial = ++state_.last_serial;
+      // That proof was of the disk which the bay had then.
+      if (auto* wipe = std::get_if<Wipe>(&disk.order.action); wipe != nullptr && wipe->journal == DiskJournal::continued)
+        wipe->journal = DiskJournal::unchecked;
+    });
   }
 }
 

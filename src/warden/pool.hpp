@@ -109,6 +109,7 @@ class Pool {
     Time when;
   };
 
+  void overtake_serials(HostId host, const AgentReport& report);
   void count_crashes(HostId host);
   std::string counterpart_variant(const Disk& disk) const;
   bool is_silent(HostId host) const;

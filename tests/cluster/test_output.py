@@ -51,6 +51,24 @@ def test_a_report_that_was_lost_is_a_failure(cluster):
     assert said.returncode == 1 and 'did its work' in said.stderr and '"serial":"1","outcome":"ok"' in said.stderr
 
 
+def test_an_order_with_json_says_how_to_ask_again_before_it_is_sent(cluster):
+    fund = ["admin", "fund", "--account", 3, "--amount", 7, "--json"]
+    advice = cluster.run(*fund).stderr.partition("ask again by adding ")[2].rstrip(".\n").split()
+    cluster.run(*fund, *advice)
+    assert cluster.json("audit")["funded"] == 7
+
+
+def test_a_report_replaces_no_pipe_or_link(cluster):
+    payroll, pipe, link = (cluster.home / name for name in ("may.csv", "pipe", "link"))
+    payroll.write_text("credit,amount\n1,5\n")
+    os.mkfifo(pipe)
+    link.symlink_to(pipe)
+    for report in pipe, link:
+        said = cluster.run("pay-file", payroll, "--debit", 0, "--name", "may", "--report", report, check=False)
+        assert said.returncode == 1 and "name a plain file" in said.stderr
+    assert pipe.is_fifo() and link.is_symlink() and cluster.json("audit")["entries"] == 0
+
+
 def test_a_payment_whose_verdict_was_lost_is_not_repeated(cluster, new_gateway):
     def spent():
         return cluster.shape.opening_balance - int(json.loads(cluster.run("balance", 0, "--json").stdout)["balance"])

@@ -176,6 +176,8 @@ Expected<> run(const PayFileOptions& options, Output& output) {
   std::error_code missing;
   if (std::filesystem::equivalent(options.file, options.report, missing))
     return failure("--report would overwrite the payroll");
+  if (const auto old = symlink_status(options.report, missing); is_symlink(old) || is_other(old))
+    return failure("--report would replace a link, a pipe or a device: name a plain file");
   auto file = load(options);
   KEELHOLD_TRY(file);
   KEELHOLD_TRY(check(options, *file, report_file(*file, output)));

@@ -72,12 +72,13 @@ Expected<> report_payroll(const Payroll& payroll, Output& output) {
   for (const RowStatus status : {already_paid, paid, declined, unknown, unpaid})
     report_total(std::string(to_string(status)), totals[status], output);
 
-  if (!payroll.strays().empty() && totals[unpaid].count > 0) {
+  const u64 held_back = totals[unpaid].count + totals[unknown].count;
+  if (!payroll.strays().empty() && held_back > 0) {
     return failure(
         "{} rows are held back, since they may be changed forms of the {} payments that are no longer in the "
         "file. "
         "Put those back as they were paid, or pay only what is still owed under a new --name",
-        totals[unpaid].count, payroll.strays().size());
+        held_back, payroll.strays().size());
   }
   if (totals[declined].count == 0) return {};
   return failure("{} rows were declined: fix the cause, and run this again with the same --name",

@@ -75,14 +75,16 @@ std::optional<ReadReply<FeedEvents>> FeedReader::serve(Caller& caller) {
   return collect(caller.after, last);
 }
 
-// Nothing until that is known.
-std::optional<bool> FeedReader::is_in_feed(const Caller& caller) {
+// Nothing until that is known. A bare number at the feed's end gets its tag, since an empty page hands it
+// back.
+std::optional<bool> FeedReader::is_in_feed(Caller& caller) {
   const SequenceNumber sequence = caller.after.sequence;
   if (sequence > length_) return is_counted(caller) ? std::optional(false) : std::nullopt;
-  if (!caller.after.tag) return true;
-  if (sequence == 0) return false;
+  if (sequence == 0 || (!caller.after.tag && sequence < length_)) return !caller.after.tag;
   if (!fetch(sequence, sequence)) return std::nullopt;
-  return collect({sequence - 1}, sequence).next == caller.after;
+  const FeedCursor whole = collect({sequence - 1}, sequence).next;
+  if (!caller.after.tag) caller.after = whole;
+  return whole == caller.after;
 }
 
 // Nothing while the caller must go on waiting.

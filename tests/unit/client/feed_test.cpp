@@ -66,6 +66,13 @@ TEST_F(Feed, HasWhatNamesTheMemberFromAnyCursor) {
   EXPECT_EQ(events(rest.next).value().entries.size(), 1U) << "a short page has all that was settled before";
 }
 
+TEST_F(Feed, AnEmptyPageGivesABareNumberItsTag) {
+  receive(3);
+  const FeedCursor end = events({}).value().next;
+  restart();
+  EXPECT_EQ(events({end.sequence}).value().next, end);
+}
+
 TEST_F(Feed, RefusesACursorThatIsBeyondItOrOfAnotherEntry) {
   receive(3);
   FeedCursor wrong = events({}, 2).value().next;

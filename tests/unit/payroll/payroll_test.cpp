@@ -126,6 +126,15 @@ TEST(Payroll, ADeclinedRowIsNotTakenForItsPaidTwin) {
   EXPECT_EQ(chain.received[1], 10);
 }
 
+TEST(Payroll, NorIsItCalledUnpaidIfItsTwinWasPaidLater) {
+  Chain chain;
+  chain.execute(0, {row(1, 5, "May").transfer}, Verdict::insufficient_funds);
+  chain.run({row(1, 5, "May, second try")});
+  chain.calls.at(1).result.position = 1;
+  EXPECT_EQ(chain.run({row(1, 5, "May")}).rows().front().status, RowStatus::unknown);
+  EXPECT_EQ(chain.received[1], 5);
+}
+
 TEST(Payroll, AnAddedRowIsPaidWithItsOwnText) {
   Chain chain;
   chain.run({row(1, 5, "salary")});

@@ -39,6 +39,27 @@ TEST(TypedRows, NorIfAnAmountIsCutTwiceOrHasItsCurrency) {
   EXPECT_EQ(typed("credit,amount,remittance\n1,3100,50 €\n", "1.234,56 €").bad_rows.size(), 1U);
 }
 
+TEST(TypedRows, NorIfTheFilesFormatHasNoSuchComma) {
+  for (const std::string amount : {"3,100.00", "1,234,567.5"}) {
+    const std::string text = "credit,amount,note,more\n1," + amount + "\n";
+    EXPECT_EQ(read_payroll(text, {.debit = 0}).value().bad_rows.size(), 1U) << amount;
+    for (const char* format : {"1234.56", "1'234.56", "1.234,56"})
+      EXPECT_EQ(typed(text, format).bad_rows.size(), 1U) << amount << " as " << format;
+  }
+  EXPECT_EQ(typed("credit,amount,note\n1,$3,100.00\n", "$1234.56").bad_rows.size(), 1U);
+  EXPECT_TRUE(typed("credit,amount,tax\n1,3100,250.75\n2,900,756.1234.5\n", "1234.56").bad_rows.empty());
+}
+
+TEST(TypedRows, DittoMarksSwallowNoRowWithAnySeparator) {
+  for (const char separator : {',', ';', '\t', '|'}) {
+    for (std::string text : {"name,credit,amount,remittance\nA,1,10,May\nB,2,25,\"\nC,3,70,\"\n",
+                             "branch,credit,amount\nNord,1,10\n\",2,25\n\",3,70\n"}) {
+      std::ranges::replace(text, ',', separator);
+      EXPECT_EQ(typed(text).bad_rows.size(), 1U) << text;
+    }
+  }
+}
+
 TEST(TypedRows, AnAmountWithItsDecimalsIsWhole) {
   EXPECT_TRUE(typed("credit,amount,credit_member\n1,\"3,100.00\",1\n").bad_rows.empty());
   EXPECT_TRUE(typed("credit,amount,credit_member,\n1,900.00,1\n").bad_rows.empty());
