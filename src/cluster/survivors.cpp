@@ -110,6 +110,39 @@ Expected<OpenDisks> open_disks(const Survivors& survivors) {
   return open;
 }
 
+// A kept store has the mark of every cluster that has used it, and a genesis file names only the first and
+// the last of its forebears.
+bool is_marked_by_unknown_cluster(const Cluster& cluster, StoreReader& store) {
+  constexpr std::size_t max_owners = 1024;
+  std::set<Digest> owners;
+  // Whatever reads the store next reports a failure.
+  std::ignore = store.list(ObjectKind::owner, 0, [&](const ObjectId& id) {
+    owners.insert(id.root);
+    return owners.size() < max_owners;
+  });
+  owners.erase(cluster.id());
+  if (const auto& descent = cluster.genesis().descent) {
+    if (owners.erase(descent->parent) > 0 && descent->parent != descent->origin) return false;
+    owners.erase(descent->origin);
+  }
+  return !owners.empty();
+}
+
+// Segments name no cluster, so such a store's would be taken, and its checkpoints passed over.
+Expected<> check_stores_owners(const Cluster& cluster, const Survivors& survivors, const OpenDisks& open) {
+  std::set<Seat> seats;
+  for (const SurvivingDisk& disk : open.disks) {
+    if (disk.store != nullptr && is_marked_by_unknown_cluster(cluster, *disk.store)) seats.insert(disk.seat);
+  }
+  if (seats.size() < cluster.weak_quorum() && !(survivors.trusted && seats.contains(*survivors.trusted)))
+    return {};
+  return failure(
+      "the stores of seats {{{}}} were used by a cluster that this genesis file does not know. If there has "
+      "been a "
+      "recovery since, put that cluster's public files into --dir: every gateway has its genesis file",
+      fmt::join(seats, ", "));
+}
+
 // Whether the cluster was recovered, and has never run from this directory. A warden renames its key before
 // it does anything else, and an agent takes its lock. But it may have run from a copy, as one on many
 // machines always does.
@@ -341,6 +374,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   KEELHOLD_TRY(keys);
   auto open = open_disks(survivors);
   KEELHOLD_TRY(open);
+  KEELHOLD_TRY(check_stores_owners(cluster, survivors, *open));
   KEELHOLD_TRY(check_none_passed_over(cluster, lost, survivors, *open));
   KEELHOLD_TRY(open_own_witnesses(cluster, lost, survivors, *open));
   if (survivors.trusted && is_unstarted(cluster, lost)) {

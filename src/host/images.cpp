@@ -298,8 +298,8 @@ Expected<> import_images(const Cluster& cluster, const Approval& first, const st
   return store_file(store / approval_name, encode(approval), Readers::everyone);
 }
 
-ApprovedImages::ApprovedImages(const Cluster& cluster, fs::path store, fs::path memory)
-    : cluster_(cluster), store_(std::move(store)), memory_(std::move(memory)) {
+ApprovedImages::ApprovedImages(const Cluster& cluster, Seat seat, Role role, fs::path store, fs::path memory)
+    : cluster_(cluster), seat_(seat), role_(role), store_(std::move(store)), memory_(std::move(memory)) {
   (void)recall();  // refresh() tries again, and says why it fails
 }
 
@@ -340,6 +340,16 @@ Expected<> ApprovedImages::refresh() {
   return adopted;
 }
 
+Expected<> ApprovedImages::check_programs(const ImageList& list) const {
+  for (const Variant& variant : variants_for(list, seat_)) {
+    for (const ImageFile& file : variant.compilation->programs) {
+      if (file.name == object_name(role_)) KEELHOLD_TRY(load_approved(store_, file));
+    }
+    KEELHOLD_TRY(load_approved(store_, *variant.allocator));
+  }
+  return {};
+}
+
 Expected<> ApprovedImages::adopt() {
   if (list_.version == 0) KEELHOLD_TRY(recall());
   const auto approval = load_approval(cluster_, store_ / approval_name, list_.version);
@@ -347,6 +357,8 @@ Expected<> ApprovedImages::adopt() {
   const bool may_replace = follows(approval->list, list_) || approval->list.withdraws == digest_of(list_);
   if (approval->list.version > list_.version && may_replace) {
     KEELHOLD_TRY(check_diversity(approval->list));
+    // A list reaches all seats at once, so one that came without its programs would stop them all.
+    if (!approval->list.withdraws) KEELHOLD_TRY(check_programs(approval->list));
     list_ = approval->list;
     unsaved_ = encode(*approval);
   }

@@ -79,7 +79,8 @@ Expected<Image> link_image(const ImageList& list, const std::filesystem::path& s
 class ApprovedImages {
  public:
   // The newest approval that the host has seen is kept in the mirrored file `memory`.
-  ApprovedImages(const Cluster& cluster, std::filesystem::path store, std::filesystem::path memory);
+  ApprovedImages(const Cluster& cluster, Seat seat, Role role, std::filesystem::path store,
+                 std::filesystem::path memory);
 
   // Fails if that file is from another release. One that is merely unreadable is tried again by refresh().
   static Expected<> check_release(Files& home, const std::string& memory);
@@ -94,10 +95,13 @@ class ApprovedImages {
 
  private:
   Expected<> adopt();
+  Expected<> check_programs(const ImageList& list) const;
   Expected<> recall();
   Expected<> remember();
 
   const Cluster& cluster_;
+  Seat seat_;
+  Role role_;
   std::filesystem::path store_;
   std::filesystem::path memory_;
   ImageList list_;

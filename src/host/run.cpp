@@ -86,7 +86,7 @@ class Host final : public Machine {
         disks_(home),
         sandbox_(sandbox),
         watchdog_(watchdog),
-        images_(cluster, config.images, home / approval_memory),
+        images_(cluster, config.seat, config.role, config.images, home / approval_memory),
         store_(config.role == Role::vault ? std::make_unique<StoreWatch>(cluster, config, home) : nullptr),
         agent_(config.bays, loop, *this) {
     if (const auto& missing = sandbox_.missing()) {

@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from keelhold import Gateway, Payment
 
 from harness import PATIENCE_S, stores, wait_until
@@ -55,6 +56,24 @@ def test_segments_that_were_given_up_mislead_neither_audit_nor_recover(new_clust
     assert cluster.json(*examine)["stores_end"]["position"] >= end
     shutil.rmtree(checkpoints)
     assert cluster.json(*examine)["stores_end"]["position"] == end and 70 + cluster.shape.gateways + 2 < stored
+
+
+@pytest.mark.parametrize("flags", [[], ["--keep-stores"]])
+def test_a_later_clusters_stores_are_not_restored_under_the_earlier_genesis(new_cluster, new_gateway, flags):
+    cluster = new_cluster(segment_bits=6, doors=0)
+    pay(cluster, new_gateway, "first", 70)
+    cluster.down()
+    backup = shutil.copytree(cluster.dir, cluster.home / "backup", symlinks=True)
+    cluster.run("recover", *flags)
+    cluster.up()
+    pay(cluster, new_gateway, "second", 70)
+    cluster.down()
+    shutil.rmtree(backup / "stores")
+    (cluster.dir / "stores").rename(backup / "stores")
+    shutil.rmtree(cluster.dir)
+    backup.rename(cluster.dir)
+    lose_every_replica(cluster)
+    assert "this genesis file does not know" in cluster.run("recover", "--trust-seat", 0, check=False).stderr
 
 
 def test_a_lost_account_number_is_not_given_to_another_member(new_cluster, new_gateway):

@@ -41,7 +41,7 @@ class ImagesTest : public testing::Test {
     return link_image(images.list(), store_, 0, name + "0-a", role, {layout});
   }
 
-  ApprovedImages start_host() { return {cluster_.cluster(), store_, scratch_.path / "memory"}; }
+  ApprovedImages start_host() { return {cluster_.cluster(), 0, Role::replica, store_, scratch_.path / "memory"}; }
 
   const Bytes object_ = load_file(INTRUDER_OBJECT, 64 * mib).value();
   Scratch scratch_;
@@ -103,6 +103,21 @@ TEST_F(ImagesTest, AListWhoseProgramIsDamagedIsRefusedAndTheLastOneStays) {
   ApprovedImages images = start_host();
   ASSERT_TRUE(images.refresh());
   EXPECT_TRUE(load(images, "one", Role::replica));
+}
+
+TEST_F(ImagesTest, AHostKeepsItsListUntilItCanReadTheNextOnesPrograms) {
+  ASSERT_TRUE(approve("one"));
+  ApprovedImages images = start_host();
+  ASSERT_TRUE(images.refresh());
+  const ImageList list = propose("two");
+  fs::remove(link_image(list, store_, 0, "two0-a", Role::replica, {}).value().path.string() + ".o");
+  ASSERT_TRUE(store_file(store_ / "approved", encode(sign(list)), Readers::everyone));
+  EXPECT_FALSE(images.refresh());
+  EXPECT_TRUE(images.ignores_store());
+  EXPECT_TRUE(load(images, "one", Role::replica));
+  propose("two");
+  EXPECT_TRUE(images.refresh());
+  EXPECT_TRUE(load(images, "two", Role::replica));
 }
 
 TEST_F(ImagesTest, SubmittingThePresentListAgainKeepsTheProgramsOfAProposal) {
