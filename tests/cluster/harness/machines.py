@@ -13,7 +13,8 @@ HOSTS = ["replica0", "replica1", "replica2", "vault0", "vault1", "door0"]
 def admin(*arguments, check=True):
     result = keelhold("admin", *arguments, "--json", check=check)
     answer = from_json(result.stdout)
-    assert (result.returncode != 0) == ("error" in answer) and result.stderr.count("\n") <= 1
+    advice = result.stderr.startswith("If this is interrupted")
+    assert (result.returncode != 0) == ("error" in answer) and result.stderr.count("\n") <= 1 + advice
     return answer
 
 
