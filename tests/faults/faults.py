@@ -582,6 +582,7 @@ class Run:
         began, before = time.monotonic(), {}
         counts = ["rebuilds"] + ["vault_rebuilds"] * SHORT + ["door_rebuilds"] * (SHORT and args.doors > 0)
         while time.monotonic() < began + args.patience:
+            self.confirm_disks_beside_an_attacker()
             status = self.status()
             for seat in status.get("seats", []):
                 if seat["seat"] in renewed and seat.get("rebuilds") is not None:
@@ -923,6 +924,7 @@ class Run:
         while not any(row[0] > began and row[3] != "resend" for member in self.members for row in member.rows[-50:]):
             if unless and unless in self.alarms():
                 return False
+            self.confirm_disks_beside_an_attacker()
             if time.monotonic() > deadline:
                 (self.out / "stuck.json").write_text(json.dumps(self.status(), indent=1))
                 self.broke("stopped", f"nothing is answered for {args.patience} s; the alarms are {sorted(self.alarms())}")
@@ -930,6 +932,28 @@ class Run:
             time.sleep(0.5)
         self.say(f"serves after {(self.now_us() - began) / 1e6:.1f} s")
         return True
+
+    def confirm_disks_when_asked(self, seats):
+        """After a power cut with a seat missing, nothing is answered until the operators do as seats_awaited says."""
+        began, deadline, due = self.now_us(), time.monotonic() + args.patience, set(seats) - set(self.hostile)
+        while due - self.raising("seats_awaited"):
+            if time.monotonic() > deadline:
+                return self.broke("no alarm", f"not all of seats {sorted(due)} raise seats_awaited; the alarms are {sorted(self.alarms())}")
+            time.sleep(0.5)
+        self.silences.append((began, self.now_us()))
+        self.confirm_disks(due)
+
+    def confirm_disks_beside_an_attacker(self):
+        """After a power cut, a hostile seat that ignores the roll call is as good as missing. Without one, no word is given."""
+        if args.hostile in ("persist", "roam"):
+            self.confirm_disks(self.raising("seats_awaited") - set(self.hostile))
+
+    def raising(self, name):
+        return {seat["seat"] for seat in self.status().get("seats", []) for alarm in seat.get("alarms", []) if alarm["name"] == name}
+
+    def confirm_disks(self, seats):
+        for seat in seats:
+            self.counts["disks confirmed"] += self.keelhold("confirm-disks", "--seat", seat).returncode == 0
 
     def roll_back(self, _):
         """Any number of replicas' disks come back old, each from a moment of its own. The cluster must go on unaided, or
@@ -982,6 +1006,7 @@ class Run:
             back = self.undo.pop_all()
         self.take_down(self.hosts(seats) + dead)
         back.close()
+        self.confirm_disks_when_asked([seat for seat in self.seats if seat not in seats])
         self.serves_again()
         return f"and {[u.name for u in dead]} stay down after a time while all seats are down"
 

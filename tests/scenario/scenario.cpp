@@ -1,5 +1,6 @@
 #include "scenario/scenario.hpp"
 
+#include "scenario/prompt_word.hpp"
 #include "sim/audit.hpp"
 
 namespace keelhold::sim {
@@ -20,7 +21,9 @@ void Scenario::begin(Seat seats, Duration period, GatewayId gateways) {
 
 void Scenario::begin(const Plan& plan) {
   prepare(plan);
-  stage().run_for(1s);
+  const Time end = stage().now() + 1s;
+  give_the_word_at_once(world());
+  stage().run_for(end - stage().now());
   KEELHOLD_ASSERT(member().is_started() && world().leader() == 0);
 }
 
@@ -30,6 +33,7 @@ void Scenario::begin_with_doors(Duration period, GatewayId gateways, u64 ring) {
   plan.wardens.doors = 1;
   plan.shape.remembered_calls = ring;
   prepare(plan);
+  give_the_word_at_once(world());
   const bool has_started = eventually([&] {
     return std::ranges::all_of(world().members, [](const auto& one) { return one->is_started(); });
   });
@@ -85,6 +89,19 @@ void Scenario::restart(std::initializer_list<Seat> seats, Duration down_for) {
   for (const Seat seat : seats) machines(seat).cut_power();
   stage().run_for(down_for);
   for (const Seat seat : seats) machines(seat).boot();
+}
+
+testing::AssertionResult Scenario::waits_for_the_word(const std::vector<Seat>& seats) {
+  const auto asks = [&](Seat seat) { return machines(seat).awaits_seats(); };
+  const auto votes = [&](Seat seat) { return machines(seat).is_voting(); };
+  for (const Time deadline = stage().now() + 60s; !std::ranges::all_of(seats, asks);) {
+    if (eventually([&] { return std::ranges::any_of(seats, votes); }, 100ms))
+      return testing::AssertionFailure() << "a seat votes without the word" << world().describe_seats();
+    if (stage().failure() || stage().now() > deadline)
+      return testing::AssertionFailure() << "an alarm is missing" << world().describe_seats();
+  }
+  for (const Seat seat : seats) machines(seat).warden()->confirm_disks();
+  return testing::AssertionSuccess();
 }
 
 void Scenario::pay() {

@@ -49,7 +49,14 @@ void AgreementWatch::note_stolen(const Lease& lease) {
   if (lease.terms.role == Role::replica) note_spoiled(lease.terms.seat, lease.terms.incarnation);
 }
 
+void AgreementWatch::note_restored(Seat seat, Incarnation incarnation) {
+  const Voter voter{seat, incarnation};
+  std::erase_if(committed_, [&](const auto& one) { return one.first.first == voter; });
+  restored_.insert(voter);
+}
+
 void AgreementWatch::note_wiped(Seat seat, Incarnation incarnation) {
+  if (restored_.contains({seat, incarnation})) return;
   if (on_wiped) on_wiped(seat, incarnation);
   wiped_.insert({seat, incarnation});
   check_roster();
@@ -78,7 +85,7 @@ void AgreementWatch::note_intercepted(const Lease& sender, const PeerMessage& me
   }
 }
 
-void AgreementWatch::count_vote(const Lease& sender, const Ballot& ballot, Seats Tally::* kind) {
+void AgreementWatch::count_vote(const Lease& sender, const Ballot& ballot, Seats Tally::*kind) {
   const auto roster = rosters_.find(ballot.epoch);
   if (roster != rosters_.end() && roster->second[sender.terms.seat] != sender.terms.incarnation) return;
   Tally& votes = tallies_[ballot.block][ballot.view];
@@ -126,6 +133,7 @@ void AgreementWatch::on_commit(const Lease& sender, const Ballot& ballot) {
     stage_.fail("{} commits block {} without a quorum of prepares", name_of(sender), ballot.height);
   }
   if (is_quorum(votes.commits)) decided_.try_emplace({ballot.epoch, ballot.height}, ballot);
+  restored_.erase({sender.terms.seat, sender.terms.incarnation});
   View& latest = committed_[{{sender.terms.seat, sender.terms.incarnation}, ballot.epoch}][ballot.height];
   latest = std::max(latest, ballot.view);
 }

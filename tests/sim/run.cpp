@@ -9,6 +9,7 @@
 #include "sim/outages.hpp"
 #include "sim/recovery_drills.hpp"
 #include "sim/renewal.hpp"
+#include "sim/restores.hpp"
 #include "sim/segment_faults.hpp"
 #include "sim/siege_watch.hpp"
 #include "sim/slow_syncs.hpp"
@@ -27,6 +28,7 @@ constexpr Duration rebuild_limit = 180s;
 constexpr Duration history_limit = 120s;
 constexpr Duration siege_wait_limit = 5s;
 constexpr Duration promised_rebuild_gap = 20min;
+constexpr Duration operators_look = 3s;
 constexpr Duration step = 100ms;
 
 void expect(World& world, std::string_view what, Duration limit, const std::function<bool()>& holds) {
@@ -114,6 +116,24 @@ void await_renewal(World& world, Renewal& renewal, Duration limit) {
   }
 }
 
+// As the runbook says under seats_awaited. With every seat back and sound, nobody may need the word.
+void give_the_word_when_asked(World& world) {
+  world.stage.scheduler.after(operators_look, [&world] {
+    give_the_word_when_asked(world);
+    if (std::ranges::none_of(world.seats, &SeatMachines::awaits_seats)) return;
+    const auto is_out = [&](const auto& seat) {
+      return world.is_faulty(seat->seat()) || seat->lacks_copies();
+    };
+    if (std::ranges::none_of(world.seats, is_out)) return;
+    for (const auto& seat : world.seats) {
+      if (!seat->awaits_seats()) continue;
+      world.stage.note("the operators confirm the disks of seat {}", seat->seat());
+      world.stage.count("seats that needed the operators' word");
+      seat->warden()->confirm_disks();
+    }
+  });
+}
+
 void audit(World& world, const Operators& operators, const RecoveryDrills& drills) {
   Stage& stage = world.stage;
   if (stage.failure()) return;
@@ -177,6 +197,7 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   mover.withdraw();
   slow_syncs.calm();
   operators.calm();
+  give_the_word_when_asked(world);
   Roster before;
   for (Seat seat = 0; seat < world.seats.size(); ++seat) before.push_back(stage.watch.seated(seat));
   Renewal renewal(world);
@@ -210,6 +231,37 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
 
 RunResult run_seed(u64 seed, Verbosity verbosity) {
   return run_plan(seed, draw_plan(seed), verbosity);
+}
+
+RunResult run_restores(u64 seed, Verbosity verbosity) {
+  World world(seed, draw_restores_plan(seed), verbosity);
+  Stage& stage = world.stage;
+  stage.note("seed {}: {}", seed, describe(world.plan));
+  Workload workload(world);
+  Nemesis nemesis(world);
+  const WipeWatch wipes(world);
+  Restores restores(world);
+  stage.run_for(world.plan.storm);
+
+  restores.calm();
+  nemesis.calm();
+  workload.finish();
+  const Time calm_since = stage.now();
+  const auto serves = [&] { return is_answered(world, calm_since); };
+  while (!stage.failure() && !serves() && stage.now() < calm_since + answer_limit) stage.run_for(step);
+  if (!stage.failure() && !serves() && restores.has_exceeded_f()) {
+    expect(world, "no alarm names a step", answer_limit, [&] { return restores.is_recovery_asked_for(); });
+    restores.recover();
+  } else {
+    expect(world, "a request is unanswered", step, serves);
+    expect(world, "a seat does not vote again", rebuild_limit,
+           [&] { return std::ranges::all_of(world.seats, &SeatMachines::is_voting); });
+    const auto checked = read_journal(stage, history_limit).and_then([&](const std::vector<Entry>& journal) {
+      return check_record(world.plan.shape.opening, world.record, journal);
+    });
+    if (!checked) stage.fail("{}{}", checked.error().message, world.describe_seats());
+  }
+  return {stage.failure(), stage.network.trace(), stage.counts()};
 }
 
 RunResult run_day(u64 seed) {
