@@ -451,7 +451,7 @@ TEST_F(ViewChanges, AReplicaWhoseReplayStopsShortOfItsEpochPreparesNoRival) {
   ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
   disk.repair();
   ASSERT_TRUE(eventually([&] { return report(1).epoch == first.block.epoch; }));
-  ASSERT_TRUE(waits_for_the_word({1}));
+  give_the_word_at_once(world());
   stage().run_for(200ms);
 
   leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));

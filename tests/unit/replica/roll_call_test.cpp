@@ -260,7 +260,10 @@ TEST_F(CallingReplicas, RefuseTheWordIfALockHoldsAVoteThatTheyHaveForgotten) {
     lock.prepares[1] = endorse(member(voter), ballot_of({}, lock.block));
     deliver(member(0), RollAnswer{.memory = Memory::sure});
     deliver(member(0), RollAnswer{.memory = Memory::sure, .view = {1}, .locks = {lock}});
-    return replica->report().disk.awaits_confirmation();
+    const bool asks = replica->report().disk.awaits_confirmation();
+    replica->on_control(DisksAreTrue{member(own_seat).lease.terms.key});
+    EXPECT_EQ(is_sure(), asks);
+    return is_sure();
   };
   const Height reserved{limits::pipeline_depth};
   EXPECT_FALSE(takes_the_word(reserved + 1, own_seat));

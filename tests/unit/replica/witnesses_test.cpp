@@ -107,6 +107,16 @@ TEST_F(ReplicasWitnesses, AProcessIsSureOnceAllButOneShowMarksAndOnlyThenLeavesA
   EXPECT_TRUE(sent[2].at(1).is_sure.value);
 }
 
+TEST_F(ReplicasWitnesses, AProcessThatWaitsOutItsLeasePassesTheFinalCopyOn) {
+  hello.lease.terms.starts = scheduler.now();
+  hello.lease.terms.expires = scheduler.now() + 20s;
+  const Bytes outline = final_copy_of({.records = {lock_at(1)}});
+  start(false);
+  witnesses.on_predecessors_final_copy(outline);
+  settle(19s);
+  EXPECT_EQ(witnesses.final_copy(), outline);
+}
+
 TEST_F(ReplicasWitnesses, AFinalCopyMakesAProcessSureOnlyIfItsWriterWas) {
   start(false);
   witnesses.on_predecessors_final_copy(final_copy_of({}, false));
