@@ -6,6 +6,12 @@
 
 **Cause.** A host knows an old copy by the end of the segments that it last saw. It forgets that end as soon as it sees a store that is not filled.
 
-**Open.** No fix was built. Keeping the end is not enough: a store that is accepted with a loss ends sooner too, and every host that shares it would call it old again. The next to try is to remember also which store was seen unfilled, and to lower the end only when that very one is filled or accepted.
+**Fix.** A host keeps that end until it sees a store that counts again. That alone would call a store old for ever if it was accepted with a loss, and so ends sooner.
+So each host gives an unfilled store a mark whose copy number is at least twice the end that it knows. The mark that says "filled" is the next copy. It thus shows that the store was filled or accepted after the host had doubted it, which no mark in an older backup can.
+Marks and `store-in-use` keep their layouts.
 
-**Test.** `StoreIdentities.AnOldCopyIsNewAgainAfterAnEmptyStoreToo` is expected to fail.
+**Rejected.** Remembering which directory was seen unfilled. A backup is often copied into that very directory.
+
+**Cost.** Up to one more mark in a new store for each host that shares it.
+
+**Tests.** `StoreIdentities.AnOldCopyIsNewAgainAfterAnEmptyStoreToo` and `ReplacedStores.*`. Mutant `store-end-forgotten`.

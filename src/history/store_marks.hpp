@@ -23,6 +23,12 @@ inline bool says_filled(const ObjectName& mark) {
   return mark.copy % 2 == 1;
 }
 
+// A host that has seen segments up to `end` gives an unfilled store at least this copy. So a later mark shows
+// that the store was filled or accepted since, which no mark in a backup from before does.
+inline u32 copy_that_doubts(SegmentNumber end) {
+  return 2 * static_cast<u32>(std::min<SegmentNumber>(end, 1U << 30));
+}
+
 // An operator has accepted the store, when its segments ended there.
 inline ObjectName accepted_mark(const Digest& cluster, SegmentNumber end) {
   return {{ObjectKind::owner, {1, end}, cluster}, 0};

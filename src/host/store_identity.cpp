@@ -183,18 +183,20 @@ Expected<AdoptedStore> StoreIdentity::examine(const std::optional<Record>& known
   const auto accepted = end_of_all(reader, ObjectKind::owner, 1, cluster_);
   KEELHOLD_TRY(accepted);
   const auto accepted_below = *accepted > 0 ? std::optional(*accepted - 1) : std::nullopt;
-  const SegmentNumber known_end = std::max(known ? known->end : 0, accepted_below.value_or(0));
+  const SegmentNumber seen_end = known ? known->end : 0;
+  const SegmentNumber known_end = std::max(seen_end, accepted_below.value_or(0));
   const SegmentNumber min_end = known_end - std::min(known_end, max_segments_lost);
   const auto end = end_of_segments(reader, min_end - std::min<SegmentNumber>(min_end, 1));
   KEELHOLD_TRY(end);
   const bool was_filled = !marks->empty() && says_filled(marks->back().name);
+  const ObjectName doubt{owner_mark(cluster_, seat_).id, copy_that_doubts(seen_end)};
+  const bool was_doubted = !marks->empty() && marks->back().name.copy >= doubt.copy;
   // The store that it stands in for may come back, and hide whatever is put here meanwhile.
-  const bool is_old_copy = was_filled && known && known->end > *end + max_segments_lost;
+  const bool is_old_copy = was_filled && !was_doubted && seen_end > *end + max_segments_lost;
   bool is_filled = was_filled && !is_old_copy;
   const Expected<bool> has_segments = is_filled ? true : has_a_segment(reader);
   KEELHOLD_TRY(has_segments);
 
-  Expected<> written = is_old_copy ? mark(false) : Expected<>{};
   if (marks->empty()) {
     std::set<ObjectId> owners;
     KEELHOLD_TRY(reader.list(ObjectKind::owner, 0, [&](const ObjectId& id) {
@@ -211,9 +213,11 @@ Expected<AdoptedStore> StoreIdentity::examine(const std::optional<Record>& known
     }
     // It was filled before this host first ran, or by a release that made no marks.
     is_filled = *has_segments && !known && !is_own;
-    written = write(is_filled ? filled_mark(cluster_, seat_) : owner_mark(cluster_, seat_));
   }
-  if (written && place_of_store(store_) == place_) written = update_record(known, is_filled ? *end : 0);
+  Expected<> written;
+  if (is_filled && !was_filled) written = write(filled_mark(cluster_, seat_));
+  if (!is_filled && !was_doubted) written = write(doubt);
+  if (written && place_of_store(store_) == place_) written = update_record(known, is_filled ? *end : seen_end);
   if (written && !is_bucket_file(store_) && ::access(store_.c_str(), W_OK) != 0)
     written = system_failure("cannot write to", store_.native());
   const StoreContents unfilled = *has_segments ? StoreContents::partial : StoreContents::empty;
@@ -222,23 +226,19 @@ Expected<AdoptedStore> StoreIdentity::examine(const std::optional<Record>& known
                       accepted_below};
 }
 
-Expected<> StoreIdentity::mark_filled() {
-  return mark(true);
-}
-
 // A warden that sees the store filled must see the rest too, or it would replace the vault twice.
 Expected<> StoreIdentity::accept() {
   const auto end = end_of_all(*open_->reader, ObjectKind::segment, 0);
   KEELHOLD_TRY(end);
   KEELHOLD_TRY(write(accepted_mark(cluster_, *end)));
-  return mark(true);
+  return mark_filled();
 }
 
-Expected<> StoreIdentity::mark(bool is_filled) {
+Expected<> StoreIdentity::mark_filled() {
   const auto marks = open_->reader->copies(owner_mark(cluster_, seat_).id);
   KEELHOLD_TRY(marks);
   ObjectName next = marks->empty() ? owner_mark(cluster_, seat_) : marks->back().name;
-  if (says_filled(next) != is_filled) ++next.copy;
+  if (!says_filled(next)) ++next.copy;
   return write(next);
 }
 

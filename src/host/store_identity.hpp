@@ -44,7 +44,7 @@ class StoreIdentity {
   struct Record {
     std::filesystem::path store;
     std::filesystem::path volume;  // its mount point, unless the home has the same
-    SegmentNumber end = 0;         // of the segments that it was seen with, while it counted as filled
+    SegmentNumber end = 0;         // of the segments in the last store that counted as filled
 
     bool operator==(const Record&) const = default;
   };
@@ -54,7 +54,6 @@ class StoreIdentity {
   Expected<> update_record(const std::optional<Record>& known, SegmentNumber end) const;
   Expected<> check_present(const std::optional<Record>& known) const;
   Expected<AdoptedStore> examine(const std::optional<Record>& known);
-  Expected<> mark(bool is_filled);
   Expected<> write(const ObjectName& mark);
 
   std::filesystem::path store_;

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "fakes/known_bug.hpp"
 #include "fakes/test_cluster.hpp"
 #include "history/store_marks.hpp"
 #include "os/cluster_files.hpp"
@@ -90,9 +89,59 @@ TEST_F(StoreIdentities, AnOldCopyIsNewAgainAfterAnEmptyStoreToo) {
   ASSERT_EQ(adopt().value().contents, StoreContents::empty);
   fs::remove_all(config.store);
   fs::rename(copy, config.store);
-  const StoreContents contents = adopt().value().contents;
-  const KnownBug known("W914");
-  EXPECT_EQ(contents, StoreContents::partial);
+  EXPECT_EQ(adopt().value().contents, StoreContents::partial);
+}
+
+// The store has twelve segments, and its backup one. A second host shares it.
+class ReplacedStores : public StoreIdentities {
+ protected:
+  void SetUp() override {
+    StoreIdentities::SetUp();
+    fs::create_directory(other_home);
+    ASSERT_TRUE(store_file(other_home / "key", {}, Readers::owner));
+    for (SegmentNumber number = 0; number < 12; ++number) {
+      put({{ObjectKind::segment, {0, number}, Digest{1}}});
+      // The other host sees more of them.
+      if (number < 4) ASSERT_EQ(adopt().value().contents, StoreContents::filled);
+      ASSERT_EQ(seen_by_other(), StoreContents::filled);
+      if (number == 0) fs::copy(config.store, backup, fs::copy_options::recursive);
+    }
+  }
+  StoreContents seen_by_other() { return adopt_store(test.cluster(), config, other_home).value().contents; }
+  void empty_store() const {
+    for (const char* folder : {"owner", "segment"}) fs::remove_all(config.store / folder);
+  }
+  void restore_backup() const {
+    fs::copy(backup, config.store, fs::copy_options::recursive | fs::copy_options::skip_existing);
+  }
+
+  fs::path other_home = scratch.path / "other";
+  fs::path backup = scratch.path / "backup";
+};
+
+TEST_F(ReplacedStores, ABackupThatIsCopiedIntoTheEmptyDirectoryIsNew) {
+  empty_store();
+  ASSERT_EQ(adopt().value().contents, StoreContents::empty);
+  restore_backup();
+  EXPECT_EQ(adopt().value().contents, StoreContents::partial);
+}
+
+TEST_F(ReplacedStores, ABackupIsNewEachTimeThatItIsRestored) {
+  for (int round = 0; round < 2; ++round) {
+    empty_store();
+    restore_backup();
+    EXPECT_EQ(adopt().value().contents, StoreContents::partial) << round;
+  }
+}
+
+TEST_F(ReplacedStores, AShorterStoreThatOneHostAcceptsCountsAtBoth) {
+  empty_store();
+  StoreIdentity identity(test.cluster(), config, home);
+  ASSERT_EQ(identity.adopt().value().contents, StoreContents::empty);
+  ASSERT_EQ(seen_by_other(), StoreContents::empty);
+  ASSERT_TRUE(identity.accept());
+  EXPECT_EQ(seen_by_other(), StoreContents::filled);
+  EXPECT_EQ(adopt().value().contents, StoreContents::filled);
 }
 
 TEST_F(StoreIdentities, AnAcceptedStoreRemembersWhereItsSegmentsEnded) {
