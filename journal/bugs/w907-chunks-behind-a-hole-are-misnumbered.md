@@ -6,6 +6,10 @@
 
 **Cause.** Without its offsets, a file is cut where a packing seems to begin, and the pieces are counted. If one beginning is gone too, each later chunk gets too low a number, and is compared with the wrong root.
 
-**Open.** No fix was tried. The next to try is to match such chunks to the attested roots by their hashes. The source must then be told the roots, or send chunks outside the range that was asked for.
+**Fix.** A chunk's hash says where it belongs, whatever number it came with: in a vault, a replica, `recover` and `upgrade`. A fetch asks only for the numbers that it lacks, so its third try, and every eighth after that, asks each source for the whole segment. No message changed.
 
-**Test.** `SurvivingDamage.ChunksBehindAHoleInTheirHeaderAreUsed` is expected to fail.
+**Rejected.** Counting the pieces from the file's end. That fails with a second hole, or if the file is cut short.
+
+**Cost.** While a chunk is lost everywhere, one try in eight reads its segment from every seat.
+
+**Tests.** `SurvivingDamage.ChunksBehindAHoleInTheirHeaderAreUsed` and `.MisnumberedChunksOfTwoSeatsAreUsedByVaultsAndByARecovery`.

@@ -9,6 +9,7 @@ namespace keelhold {
 
 std::optional<std::vector<Digest>> gather_roots(const TreeNode& node, std::span<const StoreAtHand> stores) {
   if (stores.empty()) return std::nullopt;
+  for (const StoreAtHand& store : stores) store.history->try_every_copy();
   std::vector<Remnant> remnants;
   for (const StoreAtHand& store : stores) {
     std::vector<Bytes> lists;
@@ -29,10 +30,7 @@ std::optional<Bytes> gather_entries(const TreeNode& segment, std::span<const Sto
   for (const StoreAtHand& store : stores) {
     StoredHistory::ChunkRun run = store.history->chunks(segment, 0, chunks.size());
     if (run.flaw) store.on_flaw(*run.flaw);
-    for (std::size_t index = 0; index < chunks.size(); ++index) {
-      if (chunks[index].empty() && root_of_chunk(shape, run.chunks[index]) == (*roots)[index])
-        chunks[index] = std::move(run.chunks[index]);
-    }
+    for (const Bytes& chunk : run.chunks) place_chunk(*roots, root_of_chunk(shape, chunk), chunk, chunks);
     if (std::ranges::none_of(chunks, &Bytes::empty)) break;
     for (auto& [chunk, packed] : run.remnants) remnants[chunk].push_back({store.seat, std::move(packed)});
   }

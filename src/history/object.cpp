@@ -110,6 +110,8 @@ std::vector<Bytes> cut_into_chunks(TreeShape shape, const Bytes& body, std::span
     if (end <= start || !std::ranges::binary_search(marks, end)) {
       const auto mark = std::ranges::upper_bound(marks, start);
       if (mark != marks.end() && std::ranges::count(starts.subspan(chunk + 2), *mark) == 0) end = *mark;
+      // The file may be cut off just behind it.
+      if (mark == marks.end() && end <= start) end = body.size();
       if (end <= start || (mark != marks.end() && end > *mark)) continue;
     }
     if (end - start <= max_packed_chunk_bytes(shape)) {

@@ -157,6 +157,17 @@ std::optional<std::vector<Digest>> mend_roots(TreeShape shape, const TreeNode& n
   return is_found ? std::optional(roots) : std::nullopt;
 }
 
+bool place_chunk(std::span<const Digest> roots, const std::optional<Digest>& root, const Bytes& chunk,
+                 std::span<Bytes> chunks) {
+  bool has_place = false;
+  for (std::size_t index = 0; index < roots.size(); ++index) {
+    if (roots[index] != root) continue;
+    has_place = true;
+    if (chunks[index].empty()) chunks[index] = chunk;
+  }
+  return has_place;
+}
+
 std::optional<Bytes> mend_chunk(TreeShape shape, const Digest& root, std::span<const Remnant> remnants) {
   std::optional<Bytes> entries;
   const bool is_found = search(remnants, max_packed_chunk_bytes(shape), [&](const Bytes& packed) {

@@ -14,6 +14,9 @@ constexpr Duration first_pause = 100ms;
 constexpr Duration max_pause = 2s;
 constexpr std::size_t setbacks_per_pause = 8;
 constexpr std::size_t max_setbacks = 65'536;
+// The third try asks each source for the whole segment, before a vault would call it lost. So does one in so
+// many after it.
+constexpr u64 tries_per_whole_reading = 8;
 // Of one seat, for one download. A packed segment of the usual size has half as many.
 constexpr u64 max_remnant_bytes = 8 * mib;
 
@@ -39,6 +42,8 @@ bool SegmentFetcher::may_fetch(NodeId node) const {
 void SegmentFetcher::fetch(const TreeNode& node, std::function<void(Outcome)> done) {
   KEELHOLD_ASSERT(!downloads_.contains(node.id));
   Download& download = downloads_[node.id] = {node, std::move(done), setbacks_.contains(node.id)};
+  download.asks_for_all =
+      download.asks_everybody && setbacks_.at(node.id).failures % tries_per_whole_reading == 2;
   if (node.id.level == 0) download.chunks.resize(shape_.chunks());
   begin_turn(download);
 }
@@ -94,9 +99,11 @@ void SegmentFetcher::ask(Download& download) {
   };
   if (download.roots.empty()) return send(FetchRoots{turn.query, download.node.id, download.node.root});
   const std::vector<Bytes>& chunks = download.chunks;
-  while (turn.next_chunk < chunks.size() && !chunks[turn.next_chunk].empty()) ++turn.next_chunk;
+  const bool wants_all = download.asks_for_all && !is_whole(download);
+  const auto is_wanted = [&](u64 chunk) { return wants_all || chunks[chunk].empty(); };
+  while (turn.next_chunk < chunks.size() && !is_wanted(turn.next_chunk)) ++turn.next_chunk;
   u32 count = 0;
-  while (turn.next_chunk + count < chunks.size() && chunks[turn.next_chunk + count].empty()) ++count;
+  while (turn.next_chunk + count < chunks.size() && is_wanted(turn.next_chunk + count)) ++count;
   turn.awaits_reply = count > 0 && !turn.has_lied;
   if (!turn.awaits_reply) return;
   send(FetchChunks{turn.query, download.node.id.number, download.node.root, static_cast<u32>(turn.next_chunk),
@@ -217,25 +224,22 @@ void SegmentFetcher::check_chunks(Download& download, const Chunks& reply) {
     return;
   }
   ++download.turn->checking;
-  const auto expected = std::span(download.roots).subspan(reply.first, reply.chunks.size());
+  using Hashed = std::vector<std::pair<std::optional<Digest>, Bytes>>;
   runtime_.run(
       Queue::bulk_read,
-      [shape = shape_, chunks = reply.chunks,
-       roots = std::vector(expected.begin(), expected.end())]() mutable {
-        bool has_false = false;
-        for (std::size_t index = 0; index < chunks.size(); ++index) {
-          if (chunks[index].empty() || root_of_chunk(shape, chunks[index]) == roots[index]) continue;
-          has_false = true;
-          chunks[index] = {};
+      [shape = shape_, chunks = reply.chunks]() mutable {
+        Hashed hashed;
+        for (Bytes& chunk : chunks) {
+          if (chunk.empty()) continue;
+          const auto root = root_of_chunk(shape, chunk);
+          hashed.emplace_back(root, std::move(chunk));
         }
-        return std::pair(std::move(chunks), has_false);
+        return hashed;
       },
-      [&download, first = reply.first](std::pair<std::vector<Bytes>, bool> checked) {
-        auto& [chunks, has_false] = checked;
-        for (std::size_t index = 0; index < chunks.size(); ++index) {
-          if (!chunks[index].empty()) download.chunks[first + index] = std::move(chunks[index]);
+      [&download](const Hashed& hashed) {
+        for (const auto& [root, chunk] : hashed) {
+          if (!place_chunk(download.roots, root, chunk, download.chunks)) download.turn->has_lied = true;
         }
-        download.turn->has_lied = download.turn->has_lied || has_false;
         --download.turn->checking;
       });
 }
@@ -275,6 +279,7 @@ void SegmentFetcher::finish(Download download) {
   } else {
     if (setbacks_.size() >= max_setbacks) setbacks_.clear();
     Setback& setback = setbacks_[download.node.id];
+    ++setback.failures;
     const Duration longest =
         max_pause * static_cast<Duration::rep>(1 + setbacks_.size() / setbacks_per_pause);
     setback.pause = std::clamp<Duration>(2 * setback.pause, first_pause, longest);

@@ -61,6 +61,7 @@ class SegmentFetcher {
     TreeNode node;
     std::function<void(Outcome)> done;
     bool asks_everybody = false;
+    bool asks_for_all = false;  // since a source may have what is missing under another number
     std::vector<Digest> roots;
     std::vector<Bytes> chunks;
     std::optional<Turn> turn;
@@ -75,6 +76,7 @@ class SegmentFetcher {
   struct Setback {
     Time not_before;
     Duration pause{};
+    u64 failures = 0;
   };
 
   static bool is_whole(const Download& download);

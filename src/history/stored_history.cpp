@@ -8,8 +8,9 @@ namespace {
 
 // About 25 KB each.
 constexpr std::size_t max_cached_headers = 512;
-// A broken checker can add any number. The current copy is always among those tried.
+// A broken checker can add any number. A read tries so many from the current one down, and as many others.
 constexpr std::size_t max_copies_tried = 16;
+constexpr std::size_t max_sweeps = 4096;
 
 tl::unexpected<Flaw> flaw_from(const ObjectId& id, const Error& error) {
   return tl::unexpected(Flaw{error.unreadable ? Flaw::Kind::unreadable : Flaw::Kind::damaged, id.node,
@@ -80,10 +81,25 @@ Stored<> StoredHistory::try_copies(const ObjectId& id, Order order,
   if (copies->empty()) return absent(id);
   if (const StoredCopy* current = current_copy(*copies))
     std::reverse(copies->begin(), copies->begin() + (current - copies->data()) + 1);
-  copies->resize(std::min(copies->size(), max_copies_tried));
   if (order == Order::first_copy_first) std::erase(*copies, first);
-  if (std::ranges::any_of(*copies, works)) return {};
+  const std::span all(*copies);
+  const std::size_t likely = tries_every_copy_ ? all.size() : std::min(all.size(), max_copies_tried);
+  if (std::ranges::any_of(all.first(likely), works) || sweep(id, all.subspan(likely), works)) return {};
   return flaw_from(id, *worst);
+}
+
+bool StoredHistory::sweep(const ObjectId& id, std::span<const StoredCopy> copies,
+                          const std::function<bool(const StoredCopy&)>& works) {
+  if (copies.empty()) return false;
+  std::unique_lock lock(mutex_);
+  if (sweeps_.size() >= max_sweeps && !sweeps_.contains(id)) sweeps_.erase(sweeps_.begin());
+  std::size_t next = sweeps_[id];
+  lock.unlock();
+  const std::size_t end = next + std::min(copies.size(), max_copies_tried);
+  while (next < end && !works(copies[next % copies.size()])) ++next;
+  lock.lock();
+  sweeps_[id] = next;
+  return next < end;
 }
 
 Stored<ObjectReader> StoredHistory::open_current(const ObjectId& id) {

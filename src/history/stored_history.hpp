@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -65,6 +66,9 @@ class StoredHistory {
       : shape_(shape), store_(store), chunk_check_(chunk_check) {}
 
   const TreeShape& shape() const { return shape_; }
+  // For an operator's command, which asks only once. Otherwise a read that fails has tried only some of an
+  // object's copies, and the next goes on with others.
+  void try_every_copy() { tries_every_copy_ = true; }
 
   // Of the current copy. Only check() can tell whether the rows are true.
   Stored<RowSummary> summary(const TreeNode& node);
@@ -112,6 +116,9 @@ class StoredHistory {
   // Until `use` succeeds.
   Stored<> try_copies(const ObjectId& id, Order order,
                       const std::function<Expected<>(const ObjectReader&)>& use);
+  // Tries a few, from where the last call for that object ended.
+  bool sweep(const ObjectId& id, std::span<const StoredCopy> copies,
+             const std::function<bool(const StoredCopy&)>& works);
   Stored<ObjectReader> open_current(const ObjectId& id);
   std::vector<ObjectRemains> remains_of(const ObjectId& id);
   // Lists of their roots, by the names in the store. Zeros stand for a child that has no name, or no other.
@@ -128,7 +135,9 @@ class StoredHistory {
   TreeShape shape_;
   StoreReader& store_;
   ChunkCheck chunk_check_;
+  std::atomic<bool> tries_every_copy_ = false;
   std::mutex mutex_;
+  std::map<ObjectId, std::size_t> sweeps_;
   std::map<StoredCopy, Reader> headers_;  // a cache, which check() and summary() bypass
   ChunkCache recent_chunks_;              // for a slow store; a directory has the kernel's
 };

@@ -83,7 +83,8 @@ void StoredHistory::salvage_chunks(const TreeNode& segment, u64 first, ChunkRun&
       auto entries = unpack_chunk(shape_, packed);
       if (!entries) {
         run.remnants.push_back({static_cast<u32>(chunk), std::move(packed)});
-      } else if (!has_right_roots || root_of_chunk(shape_, *entries) == copy.roots[chunk]) {
+      } else if (const auto root = root_of_chunk(shape_, *entries);
+                 root && (!has_right_roots || std::ranges::count(copy.roots, *root) > 0)) {
         run.chunks[chunk - first] = std::move(*entries);
       }
     }

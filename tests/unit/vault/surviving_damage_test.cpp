@@ -1,6 +1,7 @@
 // Damage that leaves all that is needed intact somewhere.
 
-#include "fakes/known_bug.hpp"
+#include "history/file_store.hpp"
+#include "history/gathering.hpp"
 #include "unit/vault/history_world.hpp"
 
 namespace keelhold::history_test {
@@ -36,6 +37,17 @@ class SurvivingDamage : public HistoryWorld, public testing::WithParamInterface<
     for (Seat seat = 0; seat < seats; ++seat) start_replica(seat);
     start_vaults();
     scheduler.run_for(30s);
+  }
+
+  // As `recover` and `upgrade` do it.
+  bool is_gathered(const TreeNode& segment) {
+    std::deque<FileStore> readers;
+    std::deque<StoredHistory> histories;
+    std::vector<StoreAtHand> all;
+    all.reserve(seats);
+    for (Seat seat = 0; seat < seats; ++seat)
+      all.push_back({seat, &histories.emplace_back(shape, readers.emplace_back(stores[seat]))});
+    return gather_entries(segment, all).has_value();
   }
 
   void expect_repair() {
@@ -153,8 +165,36 @@ TEST_P(SurvivingDamage, ChunksBehindAHoleInTheirHeaderAreUsed) {
     stores[seat].put(file, bytes);
   }
   restart_and_scrub();
-  std::optional<KnownBug> known_bug;
-  if (!spares_a_seat()) known_bug.emplace("W907");
+  expect_repair();
+}
+
+// Seats 0 and 1 each have the only copy of a chunk, behind a hole and in a file that is cut short.
+TEST_P(SurvivingDamage, MisnumberedChunksOfTwoSeatsAreUsedByVaultsAndByARecovery) {
+  const TreeNode segment{{0, 2}, object_in_file(fakes::segment_file(stores[0], 2).value()).value().id.root};
+  for (Seat seat = 0; seat < damaged_seats(); ++seat) {
+    const std::string file = fakes::segment_file(stores[seat], 2).value();
+    const fakes::FileSpan last = fakes::chunk_extent(shape, stores[seat], file, seat < 2 ? 2 + seat : 1).value();
+    Bytes bytes = *stores[seat].peek(file);
+    bytes.resize(last.offset + last.size);
+    // Seat 1 keeps its roots.
+    const u64 hole = seat == 0 ? 0 : first_root + shape.chunks() * sizeof(Digest);
+    if (seat < 2) std::fill(bytes.data() + hole, bytes.data() + last.offset, 0);
+    stores[seat].put(file, bytes);
+  }
+  EXPECT_TRUE(is_gathered(segment));
+  restart_and_scrub();
+  expect_repair();
+}
+
+TEST_P(SurvivingDamage, NoAmountOfJunkHidesTheLastGoodCopy) {
+  const std::string file = fakes::segment_file(stores[1], 2).value();
+  const ObjectId id = object_in_file(file).value().id;
+  const Bytes good = *stores[1].peek(file);
+  const Bytes junk(good.size(), 0x55);
+  for (Seat seat = 0; seat < damaged_seats(); ++seat) stores[seat].put(file, junk);
+  for (u32 copy = 1; copy < 100; ++copy) stores[1].put(file_name_of({id, copy}), copy == 5 ? good : junk);
+  EXPECT_TRUE(is_gathered({id.node, id.root}));
+  restart_and_scrub();
   expect_repair();
 }
 
