@@ -34,6 +34,21 @@ void ForkCheck::decide(bool lacks_host) {
   });
 }
 
+// No proof can come from a segment that is lost. A vault's word for that counts only as far as an operator has
+// accepted its store, which the host says.
+bool ForkCheck::is_given_up(SegmentNumber segment) const {
+  const TreeShape shape(cluster_);
+  bool is_found = false;
+  WardenState::for_each_disk(state_, [&](const Disk& disk) {
+    const VaultReport* vault = pool_.vault_report(disk);
+    const AgentReport* host = pool_.report(disk.place.host);
+    if (vault == nullptr || host == nullptr || host->store.accepted_below <= segment) return;
+    for (const NodeId lost : vault->lost)
+      is_found = is_found || (shape.is_valid(lost) && shape.contains(lost, {0, segment}));
+  });
+  return is_found;
+}
+
 std::optional<bool> ForkCheck::is_continued(Inquiry& inquiry, const BlockHeader& header, bool lacks_host) {
   const DiskMark& mark = inquiry.mark;
   const Time now = runtime_.now();
@@ -50,6 +65,7 @@ std::optional<bool> ForkCheck::is_continued(Inquiry& inquiry, const BlockHeader&
     inquiry.began = now;
   }
   if (const auto verdict = inquiry.check->is_consistent()) return verdict;
+  if (is_given_up(mark.size / cluster_.segment_entries())) return true;
   if (!watch_.can_commit()) inquiry.began = now;
   if (lacks_host && now > inquiry.began + proof_timeout) return false;
   if (now >= inquiry.ask_at) {

@@ -30,6 +30,7 @@ class ForkCheck : Keeper {
     Time ask_at;
   };
 
+  bool is_given_up(SegmentNumber segment) const;
   std::optional<bool> is_continued(Inquiry& inquiry, const BlockHeader& header, bool lacks_host);
 
   const Cluster& cluster_;

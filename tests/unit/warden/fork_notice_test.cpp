@@ -127,6 +127,22 @@ TEST_F(ForkNotices, ADiskThatCannotBeComparedIsKeptAndStopsNoRebuild) {
   EXPECT_EQ(kept_on(*rig.hosts[0]), first);
 }
 
+TEST_F(ForkNotices, AMarkInLostHistoryIsWipedOnlyOnceThatLossIsAccepted) {
+  rig.sealed = 1;
+  rig.host_of(first)->disks.at(0).mark = DiskMark{first, rig.height(), 1, Digest{1}};
+  ASSERT_TRUE(rig.run_until([&] { return rig.seated > first; }, 1min));
+  const auto is_wiped_with = [&](std::optional<SegmentNumber> accepted_below, SegmentNumber lost) {
+    for (const auto& host : rig.hosts) host->store.accepted_below = accepted_below;
+    rig.tamper_vault = [lost](Incarnation /*vault*/, VaultReport& report) { report.lost = {{0, lost}}; };
+    return rig.run_until([&] { return rig.host_of(first) == nullptr; }, 20s);
+  };
+  EXPECT_FALSE(is_wiped_with(std::nullopt, 0));
+  EXPECT_FALSE(is_wiped_with(0, 0)) << "an earlier loss was accepted";
+  EXPECT_FALSE(is_wiped_with(2, 1)) << "its own segment is not lost";
+  EXPECT_TRUE(is_wiped_with(2, 0));
+  EXPECT_FALSE(rig.has_alarm("fork_detected"));
+}
+
 TEST_F(ForkNotices, MarksInLostHistoryAreNotCalledAFork) {
   rig.sealed = 1;
   for (int round = 0; round < 6; ++round) {
