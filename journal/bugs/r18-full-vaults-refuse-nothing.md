@@ -12,8 +12,7 @@ But a gateway's reads waited behind its refused payment ([G20](g20-a-refused-pay
 
 Since [S26](s26-a-replica-shuts-its-seats-doors.md), a door refuses only when f+1 seats are over their limits.
 
-**What remains.** The doors apply the limit, and execution does not, since replicas do not agree on what is safe. So a hostile seat's doors can still let transfers in, and the disks then fill at that seat's share of the
-rate. A gateway is told only that the door is busy. The limit is a setting, and nothing compares it with the size of the disk.
+**What remains.** A hostile seat's doors could still let transfers in, until [C737](c737-a-hostile-door-fills-honest-disks.md). A gateway is told only that the door is busy. The limit is a setting, and nothing compares it with the size of the disk.
 
 **Tests.** `FullVaults.*`. The older test now sets a limit of two segments.
 

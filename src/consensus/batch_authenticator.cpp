@@ -1,5 +1,7 @@
 #include "consensus/batch_authenticator.hpp"
 
+#include "protocol/gateway_command.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -22,16 +24,30 @@ using Authenticity = Lane::Authenticity;
 
 }  // namespace
 
+bool may_write(const Batch& batch) {
+  Request request;
+  for (u32 index = 0; index < batch.size(); ++index) {
+    batch.read(index, request);
+    const auto* from_gateway = std::get_if<GatewayRequest>(&request);
+    if (from_gateway != nullptr && may_write(from_gateway->command)) return true;
+  }
+  return false;
+}
+
 // Tags usually settle it. If not: among f + 1 seats that list a batch, one is honest, so the first honest
 // seat to list it authenticated it. f + 1 seats check the signatures at once. The rest wait for their word,
 // and check only if it does not come.
-Time BatchAuthenticator::authenticate(Lane::Held& held) {
+Time BatchAuthenticator::authenticate(Lane::Held& held, bool is_full) {
   if (!held.untagged) held.untagged = find_untagged(*held.batch, context_.tag_keys);
   const Tip tip = held.batch->tip();
-  if (held.untagged->empty() || summaries_.vouchers(tip).count() >= context_.cluster.weak_quorum()) {
+  if (is_full && !held.writes) held.writes = may_write(*held.batch);
+  const bool has_room = !is_full || !*held.writes;
+  if ((has_room && held.untagged->empty()) ||
+      summaries_.vouchers(tip).count() >= context_.cluster.weak_quorum()) {
     held.authenticity = Authenticity::authentic;
     return never;
   }
+  if (!has_room) return never;
   if (held.authenticity == Authenticity::checking) {
     check_signatures(held);
     return never;

@@ -5,6 +5,9 @@
 
 namespace keelhold {
 
+// Whether a gateway's request in it may add to the journal.
+bool may_write(const Batch& batch);
+
 // Finds out whether every request in a writer's batch is authentic: by its tag, by the word of f + 1 seats,
 // or by its signature, whichever is cheapest.
 class BatchAuthenticator {
@@ -13,7 +16,8 @@ class BatchAuthenticator {
       : context_(context), summaries_(summaries), excused_until_(context.cluster.seats()) {}
 
   // Goes on with a batch that is not known to be authentic or forged. Returns when to call again.
-  Time authenticate(Lane::Held& held);
+  // A replica that `is_full` takes a batch that writes only on the word of f + 1 seats.
+  Time authenticate(Lane::Held& held, bool is_full);
   // The outcome of an Effects::RequestCheck, for a batch in one of `lanes`.
   void on_checked(CheckId id, std::optional<u32> forged, std::map<LaneId, Lane>& lanes);
 

@@ -29,6 +29,7 @@ class Lane {
     Time logged_at;
     bool is_vouched_for = false;  // and so is all below it
     bool forgery_reported = false;
+    std::optional<bool> writes;                // once looked for
     std::optional<std::vector<u32>> untagged;  // the requests that no tag authenticates, once looked for
     Authenticity authenticity = Authenticity::unchecked;
     // Of the untagged requests, while their signatures are checked.

@@ -1,6 +1,7 @@
 #include "consensus/lane_writer.hpp"
 
 #include "base/rank.hpp"
+#include "consensus/batch_authenticator.hpp"
 
 namespace keelhold {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 constexpr std::size_t max_lone_batches = 4;
 // A member's quota has room for only a few large requests, so each wait for a slot would slow its payroll.
 constexpr std::size_t bulk_operations = limits::operations_per_request / 2;
+// Replicas take only two new runs a second.
+constexpr Duration patience_when_full = 1s;
 
 }  // namespace
 
@@ -35,7 +38,10 @@ SharedBatch LaneWriter::add(const std::vector<Request>& requests) {
   KEELHOLD_ASSERT(!requests.empty());
   const Time now = runtime_.now();
   rhythm_.on_batch(ClockSlots(cluster_, quorum_delay_), now, requests.size());
-  if (unexecuted_.empty()) query_at_ = now + beat;
+  if (unexecuted_.empty()) {
+    query_at_ = now + beat;
+    waiting_since_ = now;
+  }
   SharedBatch batch = unexecuted_.emplace_back(make_batch(header_after(epoch_, end_), requests));
   unexecuted_bytes_ += batch->bytes();
   if (batch->operations() >= batch->size() + bulk_operations) last_bulk_at_ = now;
@@ -61,6 +67,11 @@ std::vector<SharedBatch> LaneWriter::begin_epoch(Epoch epoch) {
   return start_run();
 }
 
+void LaneWriter::note_full_replicas() {
+  if (unexecuted_.empty() || runtime_.now() < waiting_since_ + patience_when_full) return;
+  if (may_write(*unexecuted_.front())) *is_held_up_ = true;
+}
+
 std::vector<SharedBatch> LaneWriter::restart_if_held_up() {
   return *is_held_up_ ? start_run() : std::vector<SharedBatch>();
 }
@@ -69,6 +80,7 @@ void LaneWriter::on_executed(Place place) {
   // Beyond this writer's own end, it is a later process's.
   if (place <= executed() || place >= next_place()) return;
   executed_ = place.second;
+  waiting_since_ = runtime_.now();
   query_at_ = runtime_.now() + beat;
   const std::size_t bytes_before = unexecuted_bytes_;
   for (; !unexecuted_.empty() && unexecuted_.front()->id() <= executed_; unexecuted_.pop_front())

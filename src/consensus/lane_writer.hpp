@@ -38,7 +38,9 @@ class LaneWriter {
   // Returns the batches that this replica lacks, to be sent to it again.
   std::vector<SharedBatch> on_report(Seat from, const LaneReport& report);
 
-  // If a forgery holds up the lane, starts a new run and returns the unexecuted batches of the old one.
+  // Full replicas list no batch that writes, so one that has waited long counts as holding up the lane.
+  void note_full_replicas();
+  // If that or a forgery holds up the lane, starts a new run and returns the old one's unexecuted batches.
   std::vector<SharedBatch> restart_if_held_up();
 
  private:
@@ -64,6 +66,7 @@ class LaneWriter {
   LaneRhythm rhythm_;
   Time last_bulk_at_;
   Time query_at_;
+  Time waiting_since_;  // for the first unexecuted batch
   // Set by the job that confirms a forgery. Each run has its own.
   std::shared_ptr<bool> is_held_up_ = std::make_shared<bool>();
 };

@@ -36,6 +36,7 @@ void Lanes::append_records(std::vector<OrderingRecord>& records) const {
 }
 
 void Lanes::go_on_from(const Lanes& earlier) {
+  is_full_ = earlier.is_full_;
   for (const auto& [id, lane] : earlier.lanes_) {
     if (lane.rhythm().is_steady(context_.slots(), context_.now())) lane_of(id).rhythm() = lane.rhythm();
   }
@@ -245,7 +246,7 @@ Time Lanes::authenticate(Lane& lane) {
       break;
     }
     if (held->authenticity != Authenticity::authentic)
-      wake = std::min(wake, authenticator_.authenticate(*held));
+      wake = std::min(wake, authenticator_.authenticate(*held, is_full_));
   }
   return wake;
 }

@@ -17,6 +17,8 @@ class Lanes {
   void append_records(std::vector<OrderingRecord>& records) const;
   // Steady lanes stay so, or a new epoch's first dozen slots would each close on the first batch to come.
   void go_on_from(const Lanes& earlier);
+  // Of history that too few stores hold. The replica then vouches for no new batch that would add to it.
+  void set_full(bool is_full) { is_full_ = is_full; }
 
   // Those that have been used in this epoch.
   const std::map<LaneId, Lane>& all() const { return lanes_; }
@@ -79,6 +81,7 @@ class Lanes {
   GapFetcher fetcher_;
   Time young_until_;
   Time last_logged_at_;
+  bool is_full_ = false;
 };
 
 }  // namespace keelhold

@@ -127,19 +127,25 @@ void Archive::count_holders() {
   while (const auto end = neighbours_.reached_by(cluster_.quorum(), reach)) safe_below_ = *end;
 }
 
+u64 Archive::depth_of(const Neighbour& neighbour) const {
+  const bool keeps = neighbour.role == Role::replica && neighbour.offered.first < neighbour.offered.end;
+  return keeps ? back_from(sealed(), neighbour.offered.first) : 0;
+}
+
+u64 Archive::depth_of_others() const {
+  const auto depth = [&](const Neighbour& neighbour) { return depth_of(neighbour); };
+  return neighbours_.reached_by(cluster_.weak_quorum(), depth).value_or(0);
+}
+
 // Until it has heard enough seats, all of history looks unsafe to a new replica, and would fill its disk.
 // What truly never became safe is still with its predecessor or with other replicas, so it goes back only as
 // far as they.
 SegmentNumber Archive::first_to_fetch() const {
-  const auto depth = [&](const Neighbour& neighbour) -> u64 {
-    const bool keeps = neighbour.role == Role::replica && neighbour.offered.first < neighbour.offered.end;
-    return keeps ? back_from(sealed(), neighbour.offered.first) : 0;
-  };
   const auto own_depth = [&](const Neighbour& neighbour) {
-    return neighbour.seat == seat_ ? depth(neighbour) : 0;
+    return neighbour.seat == seat_ ? depth_of(neighbour) : 0;
   };
-  const u64 deepest = std::max({always_fetched, neighbours_.reached_by(1, own_depth).value_or(0),
-                                neighbours_.reached_by(cluster_.weak_quorum(), depth).value_or(0)});
+  const u64 deepest =
+      std::max({always_fetched, neighbours_.reached_by(1, own_depth).value_or(0), depth_of_others()});
   return std::max(safe_below_, back_from(sealed(), deepest));
 }
 
@@ -202,9 +208,12 @@ Time Archive::answer_queries() {
   return std::min(wake, queries_.next_wake());
 }
 
-// A new replica knows of nothing that is safe until it has heard the vaults, but it holds little.
+// A new replica knows of nothing that is safe until it has heard the vaults, so only what replicas keep
+// counts. That includes what it has yet to fetch, or each rebuild would make room for a hostile seat's
+// transfers.
 u64 Archive::unsafe_bytes() const {
-  return std::min(disk_.present().size(), back_from(sealed(), safe_below_)) * segment_bytes_;
+  const u64 kept = std::max(disk_.present().size(), depth_of_others());
+  return std::min(kept, back_from(sealed(), safe_below_)) * segment_bytes_;
 }
 
 bool Archive::holds_the_rest() const {

@@ -56,6 +56,9 @@ class Archive {
   SegmentNumber sealed() const { return tree_.sealed(); }
   void count_holders();
   SegmentNumber first_to_fetch() const;
+  // How many segments back a replica keeps any, and how far f + 1 seats' replicas do.
+  u64 depth_of(const Neighbour& neighbour) const;
+  u64 depth_of_others() const;
   void fetch_unsafe();
   void fetch(const TreeNode& node);
   bool holds_the_rest() const;
