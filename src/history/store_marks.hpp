@@ -29,7 +29,7 @@ inline u32 copy_that_doubts(SegmentNumber end) {
   return 2 * static_cast<u32>(std::min<SegmentNumber>(end, 1U << 30));
 }
 
-// An operator has accepted the store, when its segments ended there.
+// An operator has accepted the store, and given up whatever is lost below `end`.
 inline ObjectName accepted_mark(const Digest& cluster, SegmentNumber end) {
   return {{ObjectKind::owner, {1, end}, cluster}, 0};
 }

@@ -173,6 +173,9 @@ Expected<AdoptedStore> StoreIdentity::adopt() {
   auto adopted = examine(*known);
   // A bucket's process may have ended, or have an old key.
   if (!adopted) open_.reset();
+  std::error_code error;
+  if (const fs::space_info room = fs::space(store_, error); adopted && !error && !is_bucket_file(store_))
+    adopted->room = room;
   return adopted;
 }
 
@@ -192,7 +195,8 @@ Expected<AdoptedStore> StoreIdentity::examine(const std::optional<Record>& known
   const ObjectName doubt{owner_mark(cluster_, seat_).id, copy_that_doubts(seen_end)};
   const bool was_doubted = !marks->empty() && marks->back().name.copy >= doubt.copy;
   // The store that it stands in for may come back, and hide whatever is put here meanwhile.
-  const bool is_old_copy = was_filled && !was_doubted && seen_end > *end + max_segments_lost;
+  const bool is_old_copy =
+      was_filled && !was_doubted && seen_end > std::max(*end, accepted_below.value_or(0)) + max_segments_lost;
   bool is_filled = was_filled && !is_old_copy;
   const Expected<bool> has_segments = is_filled ? true : has_a_segment(reader);
   KEELHOLD_TRY(has_segments);
@@ -226,11 +230,29 @@ Expected<AdoptedStore> StoreIdentity::examine(const std::optional<Record>& known
                       accepted_below};
 }
 
+Expected<SegmentNumber> StoreIdentity::lost_below() const {
+  const auto bytes = load_file(loss_file(), max_record_bytes);
+  if (is_unreadable(bytes)) return tl::unexpected(bytes.error());
+  SegmentNumber end = 0;
+  if (bytes) std::istringstream(std::string(bytes->begin(), bytes->end())) >> end;
+  return end;
+}
+
+// A new vault takes a while to find a loss again, but corrects a predecessor's lie at once.
+Expected<> StoreIdentity::note_journal(SegmentNumber sealed, bool has_loss) const {
+  const auto known = lost_below();
+  KEELHOLD_TRY(known);
+  if (sealed == *known || (sealed > *known && !has_loss)) return {};
+  return store_file(loss_file(), bytes_of(fmt::format("{}\n", sealed)), Readers::everyone);
+}
+
 // A warden that sees the store filled must see the rest too, or it would replace the vault twice.
 Expected<> StoreIdentity::accept() {
   const auto end = end_of_all(*open_->reader, ObjectKind::segment, 0);
   KEELHOLD_TRY(end);
-  KEELHOLD_TRY(write(accepted_mark(cluster_, *end)));
+  const auto lost_end = lost_below();
+  KEELHOLD_TRY(lost_end);
+  KEELHOLD_TRY(write(accepted_mark(cluster_, std::max(*end, *lost_end))));
   return mark_filled();
 }
 

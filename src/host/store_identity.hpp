@@ -22,6 +22,7 @@ struct AdoptedStore {
   bool is_replacement = false;  // it had no mark, and this host has used a store before
   std::string trouble;          // why it can only be read
   std::optional<SegmentNumber> accepted_below;
+  std::optional<std::filesystem::space_info> room;  // of a directory
 };
 
 // For one thread, which must outlast it.
@@ -38,6 +39,8 @@ class StoreIdentity {
   Expected<> mark_filled();
   // The same, on an operator's word. It also gives up what no seat can supply now.
   Expected<> accept();
+  // The lost segments may be the newest, and then the store cannot tell accept() how far they go.
+  Expected<> note_journal(SegmentNumber sealed, bool has_loss) const;
 
  private:
   // The contents of `store-in-use`.
@@ -50,6 +53,8 @@ class StoreIdentity {
   };
 
   std::filesystem::path record_file() const { return home_ / "store-in-use"; }
+  std::filesystem::path loss_file() const { return home_ / "lost-below"; }
+  Expected<SegmentNumber> lost_below() const;
   Expected<std::optional<Record>> load_record() const;
   Expected<> update_record(const std::optional<Record>& known, SegmentNumber end) const;
   Expected<> check_present(const std::optional<Record>& known) const;

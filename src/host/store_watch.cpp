@@ -33,6 +33,12 @@ struct StoreWatch::Shared {
       if (marked) found->contents = StoreContents::filled;
       if (!marked) found->trouble = marked.error().message;
     }
+    if (const auto news = std::exchange(journal, std::nullopt); news && found) {
+      lock.unlock();
+      const Expected<> noted = identity.note_journal(news->sealed, news->has_loss);
+      lock.lock();
+      if (!noted) found->trouble = noted.error().message;
+    }
     sight.trouble = found ? found->trouble : found.error().message;
     if (found && sight.store) found->is_replacement = sight.store->is_replacement;
     if (found) sight.store = std::move(*found);
@@ -47,10 +53,16 @@ struct StoreWatch::Shared {
     return known.contents != StoreContents::filled || found->contents == StoreContents::filled;
   }
 
+  struct Journal {
+    SegmentNumber sealed = 0;
+    bool has_loss = false;
+  };
+
   std::mutex mutex;
   std::condition_variable wake;
   Sight sight;
   std::optional<u64> filled;
+  std::optional<Journal> journal;  // by a vault's report since the last look
   steady_clock::time_point looked = steady_clock::now();
   bool is_stopping = false;
 };
@@ -79,6 +91,11 @@ StoreWatch::Sight StoreWatch::sight() const {
   Sight sight = shared_->sight;
   if (steady_clock::now() > shared_->looked + look_timeout) sight.trouble = "it does not answer";
   return sight;
+}
+
+void StoreWatch::note_report(const VaultReport& report) {
+  const std::scoped_lock lock(shared_->mutex);
+  if (report.sealed) shared_->journal = Shared::Journal{*report.sealed, !report.lost.empty()};
 }
 
 void StoreWatch::note_filled(u64 generation) {

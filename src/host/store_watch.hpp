@@ -22,6 +22,7 @@ class StoreWatch {
   Sight sight() const;
   // A vault of that generation has found the whole journal in the store.
   void note_filled(u64 generation);
+  void note_report(const VaultReport& report);
 
  private:
   struct Shared;

@@ -115,12 +115,10 @@ void StoreProver::on_flaw(const Flaw& flaw) {
 }
 
 // No denial proves a loss: a seat that is away, or a disk that is kept, may have the only copy, and would
-// lose it once the mark has passed. So it takes an operator, whose word covers the gaps that the store had
-// then.
+// lose it once the mark has passed. So it takes an operator, whose word covers what was sealed by then.
 bool StoreProver::is_given_up(NodeId node) const {
   const auto lost = duties_.accepted_below ? filler_.lost_over(node) : std::nullopt;
-  return lost && parts_.cover.totals(shape_.first_segment(*lost)).segments <=
-                     parts_.cover.totals(*duties_.accepted_below).segments;
+  return lost && shape_.end_segment(node) <= *duties_.accepted_below;
 }
 
 bool StoreProver::waits_for_lost(SegmentNumber segment) const {

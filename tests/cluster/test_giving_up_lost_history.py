@@ -40,6 +40,21 @@ def test_accepted_stores_let_the_safe_mark_pass_a_lost_segment(new_cluster):
     wait_until("all later segments are safe", lambda: dropped_below(cluster) >= sealed)
 
 
+def test_an_acceptance_covers_a_loss_of_the_newest_segment(new_cluster):
+    cluster = new_cluster(segment_bits=6)
+    store_segments_for_good(cluster)
+    newest = max(int(file.name.split("-")[0]) for file in store_of(cluster, 0).glob("segment/0/*/*/*"))
+    for file in files_of(cluster, 2):
+        file.unlink()
+    cluster.up()
+    noted = wait_until("the host notes the loss", lambda: list(cluster.dir.glob("hosts/seat0-vault*/lost-below")))
+    cluster.down()
+    for file in files_of(cluster, newest):
+        file.unlink()
+    keelhold("store", "accept", "--config", noted[0].parent / "agent.toml")
+    assert [int(mark.name.split("-")[0]) for mark in store_of(cluster, 0).glob("owner/1/*/*/*")] == [newest + 1]
+
+
 def test_old_copies_in_place_of_all_stores_take_no_only_copy(new_cluster):
     cluster = new_cluster(segment_bits=6)
     wait_until("each store counts", lambda: all(any(store_of(cluster, seat).glob("owner/0/**/*.1")) for seat in range(4)))

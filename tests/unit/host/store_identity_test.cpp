@@ -154,6 +154,16 @@ TEST_F(StoreIdentities, AnAcceptedStoreRemembersWhereItsSegmentsEnded) {
   EXPECT_EQ(adopt().value().accepted_below, 701U);
 }
 
+TEST_F(StoreIdentities, AnAcceptanceReachesAsFarAsTheJournalInWhichALossWasReported) {
+  StoreIdentity identity(test.cluster(), config, home);
+  ASSERT_TRUE(identity.adopt());
+  ASSERT_TRUE(identity.note_journal(1'000'000, true)) << "a lie";
+  ASSERT_TRUE(identity.note_journal(7, false));
+  ASSERT_TRUE(identity.note_journal(9, false));
+  ASSERT_TRUE(identity.accept());
+  EXPECT_EQ(adopt().value().accepted_below, 7U);
+}
+
 TEST_F(StoreIdentities, AnotherSeatsOrClustersStoreIsRefusedAndLeftAlone) {
   for (const ObjectName& mark : {filled_mark(test.cluster().id(), 2), owner_mark(Digest{7}, 1)}) {
     fs::remove_all(config.store);

@@ -62,7 +62,7 @@ TEST_F(SafeMark, PassesLostSegmentsAndPagesOnceAQuorumOfStoresIsAccepted) {
 TEST_F(SafeMark, PassesALossAtTheEndOfAcceptedStoresButNoLaterOne) {
   settle(5);
   grow_unheard(6 * segment_entries);
-  for (Seat seat = 0; seat < seats; ++seat) accept(seat, 5);
+  for (Seat seat = 0; seat < seats; ++seat) accept(seat, 6);
   grow_to_segments(9);
   scheduler.run_for(20s);
   EXPECT_EQ(mark(), 9U);
@@ -72,13 +72,23 @@ TEST_F(SafeMark, PassesALossAtTheEndOfAcceptedStoresButNoLaterOne) {
   EXPECT_EQ(mark(), 9U);
 }
 
+TEST_F(SafeMark, DoesNotPassALossThatDirectlyFollowsTheAcceptance) {
+  settle(5);
+  for (Seat seat = 0; seat < seats; ++seat) accept(seat, 5);
+  grow_unheard(6 * segment_entries);
+  grow_to_segments(9);
+  scheduler.run_for(20s);
+  EXPECT_EQ(mark(), 5U);
+  EXPECT_TRUE(vaults[0]->vault.report().waits_for_lost);
+}
+
 TEST_F(SafeMark, PassesNothingInAcceptedStoresThatReplicasStillHave) {
   settle(5);
   grow_unheard(6 * segment_entries);
   vaults = {};
   grow_to_segments(20);
   for (Seat seat = 0; seat < seats; ++seat) {
-    accept(seat, 5);
+    accept(seat, 20);
     vaults[seat]->store.is_full = [] { return true; };
   }
   scheduler.run_for(30s);
