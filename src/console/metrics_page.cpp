@@ -156,7 +156,8 @@ class SeatMetrics {
     page_.gauge("keelhold_agent_up", "Whether the agent reports to its warden", host, status.has_value());
     if (!status) return;
     const HostReport& report = status->report;
-    page_.gauge("keelhold_host_disk_bytes", "Size of the file system of the bays", host, report.disk_bytes);
+    page_.gauge("keelhold_host_disk_bytes", "Size of the file system of the bays, or of a fuller store", host,
+                report.disk_bytes);
     page_.gauge("keelhold_host_free_disk_bytes", "What is free of that", host, report.free_disk_bytes);
     add_clock(name, warden_ahead, status->clock_ahead);
     add_usage(labels({{"process", "agent"}, {"host", name}}), report.agent);

@@ -305,6 +305,9 @@ class Host final : public Machine {
     if (std::exchange(disk_hung_, disk_hangs) != disk_hangs && disk_hangs)
       loop_.warn("a disk hangs: not reporting until it writes again");
     if (!warden_ || disk_hangs) return;
+    for (const BayReport& bay : report.bays) {
+      if (store_ && bay.process && bay.process->vault) store_->note_report(*bay.process->vault);
+    }
     AgentReport measured = report;
     measured.host = host_report_;
     measured.host.clock = report.host.clock;
@@ -438,7 +441,11 @@ class Host final : public Machine {
   void measure() {
     next_measuring_ = loop_.now() + measuring_beat;
     std::error_code error;
-    const std::filesystem::space_info space = std::filesystem::space(home_, error);
+    const std::filesystem::space_info home = std::filesystem::space(home_, error);
+    const auto store = store_seen_.store ? store_seen_.store->room : std::nullopt;
+    const auto space = std::ranges::min({home, store.value_or(home)}, {}, [](const auto& one) {
+      return static_cast<double>(one.available) / static_cast<double>(one.capacity);
+    });
     host_report_ = {.disk_bytes = space.capacity,
                     .free_disk_bytes = space.available,
                     .agent = usage_of(::getpid()),

@@ -15,7 +15,6 @@ from harness.stores import store_of
 pytestmark = pytest.mark.soak
 
 
-@known_bug("R738")
 def test_the_metrics_show_that_a_stores_disk_is_filling(move_to_tmpfs, new_cluster):
     cluster = new_cluster()
     cluster.down()
@@ -32,7 +31,7 @@ def test_the_metrics_show_that_a_stores_disk_is_filling(move_to_tmpfs, new_clust
             return [value for series, value in samples if "_free_" in series and 'host="seat0-vault' in series]
 
         told = wait_until("a vault host reports its free room", free_bytes)
-    expect(min(told) < room.total / 10, f"the store has 5 MB left, and the metrics say {told}")
+    assert min(told) < room.total / 10, f"the store has 5 MB left, and the metrics say {told}"
 
 
 def flood_is_named(cluster, seat, port_offset):
