@@ -6,6 +6,11 @@
 
 **Cause.** A wipe now needs the entry that follows the disk's mark, and the warden knows nothing of `store accept`.
 
-**Open.** No fix was tried, and we kept W460's, since it prevents a loss. An accepted loss could end the wait, but such a disk may hold the only copy of some of those entries. Setting it aside under another alarm would keep them.
+**Fix.** The wipe goes ahead if the seat's vault lists the mark's segment as lost, and the vault's host says that an operator has accepted the store since that segment was sealed. The guide already said that `store accept` lets kept disks be wiped.
+Neither word is enough alone: a vault may lie, and most of an accepted store is not lost.
 
-**Test.** `ForkNotices.MarksInLostHistoryAreNotCalledAFork` is expected to fail.
+**Cost.** Such a disk may hold some of the entries that were given up.
+
+**What remains.** Until the loss is accepted, a disk whose host a rebuild needs is still set aside under `fork_detected`. So is one whose segment is not among the 16 losses that a vault lists. Nothing is lost, but the alarm's name is wrong. Another name needs a new version of the agent's messages.
+
+**Tests.** `ForkNotices.AMarkInLostHistoryIsWipedOnlyOnceThatLossIsAccepted`, and the mutant `fork-mark-given-up-unasked`. `ForkNotices.MarksInLostHistoryAreNotCalledAFork` is expected to fail.

@@ -24,7 +24,7 @@ class RecentFiles final : public FileStore {
 
   // Lets look-ups find a segment that was on the disk at the start.
   void add_to_cover(Subtree segment);
-  // Of the newest segments. Look-ups in older ones wait for the vaults.
+  // Only the newest segments have their rows in it.
   std::shared_ptr<const Cover> cover();
 
   // In the name of an empty file. `recorded` is the previous value.

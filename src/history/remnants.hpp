@@ -24,8 +24,8 @@ struct Remnant {
 std::optional<std::vector<Digest>> mend_roots(TreeShape shape, const TreeNode& node,
                                               std::span<const Remnant> remnants);
 
-// A file that has lost its offsets may give an intact chunk a wrong number, so its root says where it belongs.
-// Fills those of `chunks` that are empty. False if the segment has no such chunk.
+// A file that has lost its offsets may give an intact chunk a wrong number, so its root says where it
+// belongs. Fills those of `chunks` that are empty. False if the segment has no such chunk.
 bool place_chunk(std::span<const Digest> roots, const std::optional<Digest>& root, const Bytes& chunk,
                  std::span<Bytes> chunks);
 

@@ -54,7 +54,14 @@ void SharedCover::remove(SegmentRange range) {
 
 void SharedCover::trim_to(u64 rows) {
   const std::scoped_lock lock(mutex_);
-  while (rows_ > rows) erase(by_end_.begin());
+  for (auto next = by_end_.begin(); rows_ > rows; ++next) {
+    const Subtree& old = *next->second;
+    if (old.lacks_rows) continue;
+    rows_ -= old.summary.rows.size();
+    next->second = std::make_shared<const Subtree>(
+        Subtree{.node = old.node, .summary = {{}, old.summary.entry_bytes}, .lacks_rows = true});
+    snapshot_ = nullptr;
+  }
 }
 
 std::optional<TreeNode> SharedCover::over(NodeId node) const {

@@ -21,7 +21,7 @@ class SharedCover {
   bool has_damaged(SegmentNumber segment) const;
   // Removes all that overlap the range.
   void remove(SegmentRange range);
-  // Removes the oldest, until no more than so many rows are left.
+  // The oldest lose their rows, until no more than so many are left.
   void trim_to(u64 rows);
 
   // The one that is `node`, or above it.

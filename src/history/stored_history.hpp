@@ -30,6 +30,7 @@ struct Subtree {
   TreeNode node;
   RowSummary summary;
   bool rows_name_chunks = false;  // see StoredHistory::intact_part_of()
+  bool lacks_rows = false;        // they were dropped to save memory, and must be read again
 };
 
 // Subtrees that do not overlap, the oldest first.
@@ -107,6 +108,13 @@ class StoredHistory {
     FoundEntry entry(u64 index) const;
   };
 
+  // Of a binary search, which passes over the segments from the middle to `next` since they lack the stream.
+  struct Bracket {
+    SegmentNumber first = 0;
+    SegmentNumber end = 0;
+    SegmentNumber next = first + (end - first) / 2;
+  };
+
   // A repair leaves the first copy where it is. Trying that one first saves a listing.
   enum class Order : u8 { first_copy_first, current_copy_first };
   using Choice = std::function<Expected<u64>(const ObjectReader&)>;
@@ -129,6 +137,8 @@ class StoredHistory {
   // Each gives nothing if the cover lacks the chunk. They add to the effort and the flaw of `findings`.
   std::optional<OpenChunk> chunk_at(const Cover& cover, Position position, Findings& findings);
   std::optional<OpenChunk> chunk_with(const Cover& cover, Stream stream, u64 number, Findings& findings);
+  // Among the subtrees that lack their rows. A search that takes too long goes on at the next call.
+  const Subtree* search_summaries(const Cover& cover, Stream stream, u64 number, Findings& findings);
   Findings follow(const Cover& cover, Position start, u32 max_count,
                   const std::function<Position(const FoundEntry&)>& next_after);
 
@@ -138,6 +148,7 @@ class StoredHistory {
   std::atomic<bool> tries_every_copy_ = false;
   std::mutex mutex_;
   std::map<ObjectId, std::size_t> sweeps_;
+  std::map<std::pair<Stream, u64>, Bracket> unfinished_searches_;
   std::map<StoredCopy, Reader> headers_;  // a cache, which check() and summary() bypass
   ChunkCache recent_chunks_;              // for a slow store; a directory has the kernel's
 };

@@ -5,6 +5,56 @@
 #include "protocol/limits.hpp"
 
 namespace keelhold {
+namespace {
+
+constexpr u64 summaries_per_effort = 8;
+constexpr std::size_t max_unfinished_searches = 4096;
+
+std::optional<u64> first_number(const RowSummary& summary, Stream stream) {
+  const auto row = std::ranges::lower_bound(summary.rows, stream, {}, &IndexRow::stream);
+  return row != summary.rows.end() && row->stream == stream ? std::optional(row->first) : std::nullopt;
+}
+
+}  // namespace
+
+// A stream's numbers rise along the journal, but a segment may have none of them.
+const Subtree* StoredHistory::search_summaries(const Cover& cover, Stream stream, u64 number,
+                                               Findings& findings) {
+  const auto end_of = [&](const auto& one) { return shape_.end_segment(one->node.id); };
+  SegmentRange range;
+  for (const auto& top : cover) {
+    if (top->lacks_rows) range.end = end_of(top);
+    if (range.end > 0 && first_number(top->summary, stream).value_or(number) < number)
+      range.first = end_of(top);
+  }
+  if (range.first >= range.end) return nullptr;
+  std::unique_lock lock(mutex_);
+  const auto earlier = unfinished_searches_.extract({stream, number});
+  lock.unlock();
+  Bracket at = earlier ? earlier.mapped() : Bracket{range.first, range.end};
+  for (u64 reads = 0; at.first < at.end;) {
+    const Bracket lower_half{at.first, Bracket{at.first, at.end}.next};
+    const auto top = std::ranges::upper_bound(cover, at.next, {}, end_of);
+    if (top == cover.end() || end_of(*top) > at.end) {
+      at = lower_half;
+      continue;
+    }
+    // The last unit of effort is for the chunk.
+    if (reads++ % summaries_per_effort == 0 && ++findings.effort + 1 >= store_.chunks_per_look_up()) {
+      lock.lock();
+      if (unfinished_searches_.size() >= max_unfinished_searches) unfinished_searches_.clear();
+      unfinished_searches_[{stream, number}] = at;
+      break;
+    }
+    const Stored<RowSummary> read = summary((*top)->node);
+    if (!read) findings.flaw = read.error();
+    if (read && find_row(read->rows, stream, number) != nullptr) return top->get();
+    at.next = end_of(*top);
+    if (const auto first = read ? first_number(*read, stream) : std::nullopt)
+      at = *first > number ? lower_half : Bracket{at.next, at.end};
+  }
+  return nullptr;
+}
 
 std::optional<StoredHistory::OpenChunk> StoredHistory::chunk_at(const Cover& cover, Position position,
                                                                 Findings& findings) {
@@ -26,11 +76,17 @@ std::optional<StoredHistory::OpenChunk> StoredHistory::chunk_at(const Cover& cov
 std::optional<StoredHistory::OpenChunk> StoredHistory::chunk_with(const Cover& cover, Stream stream,
                                                                   u64 number, Findings& findings) {
   const auto is_it = [&](ByteView entry) { return takes_number(entry, stream, number); };
+  std::vector<const Subtree*> holders;
   for (const auto& top : cover) {
-    const IndexRow* row = find_row(top->summary.rows, stream, number);
-    if (row == nullptr) continue;
+    if (find_row(top->summary.rows, stream, number) != nullptr) holders.push_back(top.get());
+  }
+  if (holders.empty()) {
+    if (const Subtree* found = search_summaries(cover, stream, number, findings)) holders.push_back(found);
+  }
+  for (const Subtree* top : holders) {
     const auto choose = [&](const ObjectReader& object) {
-      return top->rows_name_chunks ? Expected<u64>(row->child) : object.child_with(stream, number);
+      return top->rows_name_chunks ? Expected<u64>(find_row(top->summary.rows, stream, number)->child)
+                                   : object.child_with(stream, number);
     };
     // False rows show only further down, so the whole search is made again.
     for (const Order order : {Order::first_copy_first, Order::current_copy_first}) {

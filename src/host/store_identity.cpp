@@ -221,7 +221,8 @@ Expected<AdoptedStore> StoreIdentity::examine(const std::optional<Record>& known
   Expected<> written;
   if (is_filled && !was_filled) written = write(filled_mark(cluster_, seat_));
   if (!is_filled && !was_doubted) written = write(doubt);
-  if (written && place_of_store(store_) == place_) written = update_record(known, is_filled ? *end : seen_end);
+  if (written && place_of_store(store_) == place_)
+    written = update_record(known, is_filled ? *end : seen_end);
   if (written && !is_bucket_file(store_) && ::access(store_.c_str(), W_OK) != 0)
     written = system_failure("cannot write to", store_.native());
   const StoreContents unfilled = *has_segments ? StoreContents::partial : StoreContents::empty;

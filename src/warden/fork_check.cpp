@@ -34,8 +34,8 @@ void ForkCheck::decide(bool lacks_host) {
   });
 }
 
-// No proof can come from a segment that is lost. A vault's word for that counts only as far as an operator has
-// accepted its store, which the host says.
+// No proof can come from a segment that is lost. A vault's word for that counts only as far as an operator
+// has accepted its store, which the host says.
 bool ForkCheck::is_given_up(SegmentNumber segment) const {
   const TreeShape shape(cluster_);
   bool is_found = false;

@@ -1,5 +1,6 @@
 // Statements, old verdicts and the auditor's reads, wherever the entries are.
 
+#include "fakes/known_bug.hpp"
 #include "unit/vault/history_world.hpp"
 
 namespace keelhold::history_test {
@@ -235,6 +236,36 @@ TEST_F(Queries, AreAnsweredInTheEndThoughEveryVaultTakesFiveSeconds) {
   for (const auto& vault : vaults) vault->tamper = nullptr;
   expect_verdict(0, 0, entries.size());
   EXPECT_TRUE(is_answered);
+}
+
+// Every vault answers every look-up, and has time to spare.
+TEST_F(Queries, ManyStatementsBeginWithinAMinuteThoughEveryVaultTakesFiveSeconds) {
+  settle(200 * segment_entries + 3);
+  for (const auto& vault : vaults) {
+    vault->tamper = [](HistoryMessage& message) {
+      return std::holds_alternative<LookedUp>(message) ? 5s : 0s;
+    };
+  }
+  std::map<u64, WalkAccount> waiting;
+  for (u64 caller = 0; caller < 200; ++caller) {
+    const auto account = static_cast<AccountId>(caller % 16);
+    const std::vector<Position> statement = statement_of(account, entries.size() - 10 * caller - 100);
+    if (statement.empty()) continue;
+    waiting[caller] = {caller, ledger.owner(account).value(), account, statement[0], 256, entries.size()};
+  }
+  ASSERT_GT(waiting.size(), 100U);
+  for (const auto& [caller, query] : waiting) replicas[0]->archive.on_query(caller, query);
+  for (int second = 0; second < 60; ++second) {
+    replicas[0]->runtime.wake();
+    scheduler.run_for(1s);
+    for (const FromDoor& reply : std::exchange(replicas[0]->replies, {})) {
+      const auto& page = std::get<Entries>(reply);
+      if (page.entries.empty()) replicas[0]->archive.on_query(page.query, waiting.at(page.query));
+      if (!page.entries.empty()) waiting.erase(page.query);
+    }
+  }
+  const KnownBug known("R282");
+  EXPECT_EQ(waiting.size(), 0U);
 }
 
 TEST_F(Queries, DamageMetByAQueryIsBypassedAndRepairedAtOnce) {

@@ -173,7 +173,8 @@ TEST_P(SurvivingDamage, MisnumberedChunksOfTwoSeatsAreUsedByVaultsAndByARecovery
   const TreeNode segment{{0, 2}, object_in_file(fakes::segment_file(stores[0], 2).value()).value().id.root};
   for (Seat seat = 0; seat < damaged_seats(); ++seat) {
     const std::string file = fakes::segment_file(stores[seat], 2).value();
-    const fakes::FileSpan last = fakes::chunk_extent(shape, stores[seat], file, seat < 2 ? 2 + seat : 1).value();
+    const fakes::FileSpan last =
+        fakes::chunk_extent(shape, stores[seat], file, seat < 2 ? 2 + seat : 1).value();
     Bytes bytes = *stores[seat].peek(file);
     bytes.resize(last.offset + last.size);
     // Seat 1 keeps its roots.

@@ -132,8 +132,9 @@ TEST_F(ForkNotices, AMarkInLostHistoryIsWipedOnlyOnceThatLossIsAccepted) {
   rig.host_of(first)->disks.at(0).mark = DiskMark{first, rig.height(), 1, Digest{1}};
   ASSERT_TRUE(rig.run_until([&] { return rig.seated > first; }, 1min));
   const auto is_wiped_with = [&](std::optional<SegmentNumber> accepted_below, SegmentNumber lost) {
-    for (const auto& host : rig.hosts) host->store.accepted_below = accepted_below;
     rig.tamper_vault = [lost](Incarnation /*vault*/, VaultReport& report) { report.lost = {{0, lost}}; };
+    rig.run_for(1s);
+    for (const auto& host : rig.hosts) host->store.accepted_below = accepted_below;
     return rig.run_until([&] { return rig.host_of(first) == nullptr; }, 20s);
   };
   EXPECT_FALSE(is_wiped_with(std::nullopt, 0));
