@@ -15,4 +15,4 @@ To its peers that looks like a signature check that takes long, which `spec/batc
 
 **Cost.** When the limit is reached, a read can wait about a second, once. The highest limit among the honest seats is what binds a hostile one, so each seat's must fit on every seat's disks.
 
-**Tests.** `FullStores.*`. Mutants `full-replica-vouches`, `full-replica-forgets-at-epoch`, `full-successor-has-room` and `full-door-keeps-its-run`.
+**Tests.** `FullStores.*`, `SafeMark.ASuccessorCounts*`, and a tenth of the seeds above 300, whose limit is 4 KiB. Mutants `full-replica-vouches`, `full-replica-forgets-at-epoch`, `full-successor-has-room` and `full-door-keeps-its-run`.

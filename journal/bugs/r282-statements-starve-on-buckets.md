@@ -21,4 +21,4 @@ Such a reply is verified like any other, and each seat has its own room for them
 
 **Still open.** With that fix, the roaming attack failed again at a load of 120 on 32 cores: 9 of 692 statements went unanswered, and others took up to 69 s.
 
-**Tests.** `Queries.AreAnsweredInTheEndThoughEveryVaultTakesFiveSeconds`.
+**Tests.** `Queries.AreAnsweredInTheEndThoughEveryVaultTakesFiveSeconds`. `Queries.StatementsBeginWithinAMinuteIfASlowServiceCanReadThatMuch` is expected to fail. It imitates a slow service, and we have not shown that the runs above failed for the same reason.

@@ -24,3 +24,4 @@ A replica missed it if it never ran again, or fetched a checkpoint in which the 
 A replica that has installed the other side's checkpoint drops its own sealed segments. The entries before its kept checkpoint are then only in the stores that had taken them.
 
 **Tests.** `JournalMarks.*`, `Consistency.*`, `FetchedJournal.*`, `RolledBackLedger.*`, `ForkNotices.ADiskThatCannotBeCompared*`, `spec/forks.pml`, and in the soak `test_a_long_absence_keeps_its_proof.py`. Mutants `fork-mark-*`.
+`JournalMarks.AMarkCoversAllThatItsReplicaHasExecuted` shows what remains, and is expected to fail.

@@ -12,6 +12,9 @@ Format 2 marks no store, so one case cannot be told: no segment is sealed, and t
 
 **Rejected.** Filling the store but leaving it unmarked. The first census would find it whole, and mark it.
 
+**Still open.** We ran 2f7ca2cf to see what it leaves in a store before the first segment: an empty directory, and nothing about it in any home. So no check can tell that store from a mount point.
+Refusing both would stop the documented upgrade of every ledger under 65,536 entries. The upgrade itself loses nothing here. But segments that are sealed before the volume is mounted lie under it afterwards, until an operator copies them up.
+
 **Cost.** If a seat's vault really had stored none of the sealed segments, the operator must add `--vault`.
 
-**Tests.** `test_an_empty_store_is_refused_although_replicas_have_every_segment`.
+**Tests.** `test_an_empty_store_is_refused_although_replicas_have_every_segment`. In the soak, `test_an_empty_mount_point_is_refused_although_no_segment_is_sealed` is expected to fail.

@@ -24,12 +24,16 @@ using Authenticity = Lane::Authenticity;
 
 }  // namespace
 
+bool may_write(const Request& request) {
+  const auto* from_gateway = std::get_if<GatewayRequest>(&request);
+  return from_gateway != nullptr && may_write(from_gateway->command);
+}
+
 bool may_write(const Batch& batch) {
   Request request;
   for (u32 index = 0; index < batch.size(); ++index) {
     batch.read(index, request);
-    const auto* from_gateway = std::get_if<GatewayRequest>(&request);
-    if (from_gateway != nullptr && may_write(from_gateway->command)) return true;
+    if (may_write(request)) return true;
   }
   return false;
 }

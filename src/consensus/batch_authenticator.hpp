@@ -5,7 +5,8 @@
 
 namespace keelhold {
 
-// Whether a gateway's request in it may add to the journal.
+// Whether it is, or holds, a gateway's request that may add to the journal.
+bool may_write(const Request& request);
 bool may_write(const Batch& batch);
 
 // Finds out whether every request in a writer's batch is authentic: by its tag, by the word of f + 1 seats,

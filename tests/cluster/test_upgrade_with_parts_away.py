@@ -6,8 +6,11 @@ import shutil
 import pytest
 
 from harness import keelhold
+from harness.fixtures import needs_release
 from harness.images import small_images
+from harness.known_bug import expect, known_bug
 from harness.machines import admin, make_key
+from harness.programs import run
 from test_upgrade_refuses import refused
 
 
@@ -22,6 +25,21 @@ def test_an_empty_store_is_refused_although_replicas_have_every_segment(network,
     assert f"{store} is empty" in refused(old, "upgrade", "--dir", old.dir, *images)
     old.upgrade("--vault", store, *images)
     assert any(store.glob("segment/*/*/*/*"))
+
+
+@needs_release
+@known_bug("W920")
+def test_an_empty_mount_point_is_refused_although_no_segment_is_sealed(network, old_cluster):
+    old = old_cluster("2-stopped")
+    shutil.rmtree(old.dir)
+    for words in ["up", "--detach"], ["transfer", "1", "2", "3"], ["down"]:
+        run(old.release, [*words, "--dir", old.dir], check=True)
+    store = old.dir / "stores/seat2"
+    store.rename(old.home / "volume")
+    store.mkdir()
+    upgraded = keelhold("upgrade", "--dir", old.dir, "--images", small_images(old.home / "small", "v"), check=False)
+    assert upgraded.returncode == 0 or str(store) in upgraded.stderr
+    expect(upgraded.returncode != 0, "the mount point was taken for the store")
 
 
 @pytest.mark.parametrize("starts", [False, pytest.param(True, marks=pytest.mark.soak)])

@@ -22,6 +22,12 @@ class FullStores : public StoreScenario {
 
   void offer(Process& door) { inject(door, TestCluster::gateway_key(1).public_key(), transfer); }
 
+  bool hands_over(Seat seat) {
+    const Incarnation old = seated(seat);
+    rebuild(seat);
+    return eventually([&] { return seated(seat) > old; });
+  }
+
   static bool hide_fullness(PeerId /*peer*/, PeerMessage& message) {
     if (auto* news = std::get_if<ClusterNews>(std::get_if<DoorLinkMessage>(&message))) news->is_full = false;
     return true;
@@ -49,7 +55,7 @@ TEST_F(FullStores, AHostileDoorAddsNothingToHonestDisks) {
   EXPECT_TRUE(eventually([&] { return report(0).journal_size > before; })) << "it only waited for room";
 }
 
-TEST_F(FullStores, NoReplicaListsItInANewEpochNorDoesASuccessorThatLacksTheSegments) {
+TEST_F(FullStores, NoReplicaListsItInANewEpoch) {
   fill_stores();
   take_over_door(1).hooks.from_peer = hide_fullness;
   stage().run_for(3s);
@@ -63,13 +69,13 @@ TEST_F(FullStores, NoReplicaListsItInANewEpochNorDoesASuccessorThatLacksTheSegme
       for (const LaneAck& ack : (*summary)->summary.lanes)
         was_listed = was_listed || std::ranges::find_first_of(ack.digests, writing) != ack.digests.end();
     }
-    return std::get_if<Chunks>(std::get_if<HistoryMessage>(&message)) != nullptr;
+    return false;
   });
   offer(door_of(1));
-  rebuild(2);
-  stage().run_for(3s);
+  for (const Seat seat : {2, 3, 0}) EXPECT_TRUE(hands_over(seat));
+  stage().run_for(1s);
   heal();
-  EXPECT_GE(writing.size(), 2U) << "one in each epoch";
+  EXPECT_GE(writing.size(), 4U) << "one in each epoch";
   EXPECT_FALSE(was_listed);
 }
 
@@ -84,7 +90,7 @@ TEST_F(FullStores, TransfersThatWereUnderWayHoldUpNoReadOrHandover) {
   const Request read = stage().keys.read_request(1, {ReadMember{}});
   submit(0, TestCluster::gateway_key(1), read);
   EXPECT_TRUE(eventually([&] { return result_of(read).has_value(); }, 3s));
-  rebuild(2);
+  EXPECT_TRUE(hands_over(2));
   EXPECT_EQ(report(0).journal_size, before);
 }
 

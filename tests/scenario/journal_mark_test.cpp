@@ -1,6 +1,7 @@
 // A replica's disk is compared with the attested journal before anything on it is destroyed. The simulator
 // lets no run fork, so these give a disk the mark that the lost side of a fork would have.
 
+#include "fakes/known_bug.hpp"
 #include "scenario/stores.hpp"
 #include "storage/fork_notice.hpp"
 #include "storage/mark_file.hpp"
@@ -43,6 +44,26 @@ TEST_F(JournalMarks, ADiskThatTheJournalContinuesIsWiped) {
 TEST_F(JournalMarks, AnyOtherIsSetAsideThoughItNeverRunsAgain) {
   EXPECT_TRUE(lose_host_for_long(true).host->aside());
   EXPECT_TRUE(has_alarm(2, "fork_detected"));
+}
+
+// Otherwise a fork that undid only the later entries would pass for a continuation.
+TEST_F(JournalMarks, AMarkCoversAllThatItsReplicaHasExecuted) {
+  begin(calm_plan({.opening = opening}));
+  ASSERT_TRUE(settles());
+  const SeatMachines::Room room = machines(2).incumbent().value();
+  for (int payment = 0; payment < 2; ++payment) {
+    const u64 before = report(2).journal_size;
+    member().pay(std::vector{Payment{.debit = 0, .credit = 1, .amount = 1}});
+    ASSERT_TRUE(eventually([&] { return report(2).journal_size > before; }));
+    stage().run_for(10ms);
+  }
+  const u64 executed = report(2).journal_size;
+  room.host->keep_down(true);
+  const DiskMark mark = read_mark(room.disk().files).value().value();
+  room.host->keep_down(false);
+  room.host->boot();
+  const KnownBug known("W460");
+  EXPECT_EQ(mark.size, executed);
 }
 
 // Its state, and its agents' records of that, are from when the bay had an earlier disk.

@@ -238,12 +238,18 @@ TEST_F(Queries, AreAnsweredInTheEndThoughEveryVaultTakesFiveSeconds) {
   EXPECT_TRUE(is_answered);
 }
 
-// Every vault answers every look-up, and has time to spare.
-TEST_F(Queries, ManyStatementsBeginWithinAMinuteThoughEveryVaultTakesFiveSeconds) {
+// All stores are on one service, which manages five look-ups a second. Each statement needs one to begin.
+TEST_F(Queries, StatementsBeginWithinAMinuteIfASlowServiceCanReadThatMuch) {
   settle(200 * segment_entries + 3);
+  const auto busy_until = std::make_shared<Time>();
   for (const auto& vault : vaults) {
-    vault->tamper = [](HistoryMessage& message) {
-      return std::holds_alternative<LookedUp>(message) ? 5s : 0s;
+    vault->tamper = [this, busy_until](HistoryMessage& message) {
+      auto* reply = std::get_if<LookedUp>(&message);
+      // A vault drops a look-up that has waited so long.
+      if (reply != nullptr && *busy_until > scheduler.now() + 3s) reply->entries.clear();
+      if (reply == nullptr || reply->entries.empty()) return Duration{};
+      *busy_until = std::max(*busy_until, scheduler.now()) + 200ms;
+      return *busy_until - scheduler.now();
     };
   }
   std::map<u64, WalkAccount> waiting;
@@ -251,7 +257,7 @@ TEST_F(Queries, ManyStatementsBeginWithinAMinuteThoughEveryVaultTakesFiveSeconds
     const auto account = static_cast<AccountId>(caller % 16);
     const std::vector<Position> statement = statement_of(account, entries.size() - 10 * caller - 100);
     if (statement.empty()) continue;
-    waiting[caller] = {caller, ledger.owner(account).value(), account, statement[0], 256, entries.size()};
+    waiting[caller] = {caller, ledger.owner(account).value(), account, statement[0], 4, entries.size()};
   }
   ASSERT_GT(waiting.size(), 100U);
   for (const auto& [caller, query] : waiting) replicas[0]->archive.on_query(caller, query);

@@ -96,6 +96,18 @@ TEST_F(SafeMark, PassesNothingInAcceptedStoresThatReplicasStillHave) {
   expect_whole(replica_disks[0], {6, 20});
 }
 
+TEST_F(SafeMark, ASuccessorCountsTheUnsafeSegmentsThatItHasYetToFetch) {
+  settle(5);
+  vaults = {};
+  grow_to_segments(20);
+  replace_replica(0);
+  replicas[0]->runtime.stall_bulk_read(10s);
+  scheduler.run_for(1s);
+  ASSERT_FALSE(fakes::segment_file(replica_disks[0], 10));
+  ASSERT_GT(replicas[1]->archive.unsafe_bytes(), 0U);
+  EXPECT_EQ(replicas[0]->archive.unsafe_bytes(), replicas[1]->archive.unsafe_bytes());
+}
+
 TEST_F(SafeMark, BeginsAfterTheHistoryThatTheClusterBeganWith) {
   settle(200);
   vaults = {};
