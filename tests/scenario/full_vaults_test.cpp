@@ -80,8 +80,10 @@ TEST_F(FullVaults, ANewDoorHearsOfItBeforeItOpens) {
     });
     ASSERT_TRUE(eventually([&] { return !door.door()->report().serving; }));
     ASSERT_TRUE(eventually([&] { return door.door()->report().serving; }));
+    const u64 refused = door.door()->report().shed;
     inject(door, TestCluster::gateway_key(1).public_key(), stage().keys.request(1, {MakeTransfer{1, 0, 1}}));
     stage().run_for(1130ms);
+    EXPECT_GT(door.door()->report().shed, refused);
   }
   EXPECT_EQ(report(0).journal_size, before);
 }
