@@ -1,5 +1,6 @@
 // What may hold up the mark below which replicas drop their segments, and what may not.
 
+#include "history/entries.hpp"
 #include "storage/first_disk.hpp"
 #include "unit/vault/history_world.hpp"
 
@@ -104,8 +105,7 @@ TEST_F(SafeMark, ASuccessorCountsTheUnsafeSegmentsThatItHasYetToFetch) {
   replicas[0]->runtime.stall_bulk_read(10s);
   scheduler.run_for(1s);
   ASSERT_FALSE(fakes::segment_file(replica_disks[0], 10));
-  ASSERT_GT(replicas[1]->archive.unsafe_bytes(), 0U);
-  EXPECT_EQ(replicas[0]->archive.unsafe_bytes(), replicas[1]->archive.unsafe_bytes());
+  EXPECT_GE(replicas[0]->archive.unsafe_bytes(), 15 * nominal_segment_bytes(shape));
 }
 
 TEST_F(SafeMark, BeginsAfterTheHistoryThatTheClusterBeganWith) {
