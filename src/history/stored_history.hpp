@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -29,6 +30,7 @@ struct Subtree {
   TreeNode node;
   RowSummary summary;
   bool rows_name_chunks = false;  // see StoredHistory::intact_part_of()
+  bool lacks_rows = false;        // they were dropped to save memory, and must be read again
 };
 
 // Subtrees that do not overlap, the oldest first.
@@ -65,6 +67,9 @@ class StoredHistory {
       : shape_(shape), store_(store), chunk_check_(chunk_check) {}
 
   const TreeShape& shape() const { return shape_; }
+  // For an operator's command, which asks only once. Otherwise a read that fails has tried only some of an
+  // object's copies, and the next goes on with others.
+  void try_every_copy() { tries_every_copy_ = true; }
 
   // Of the current copy. Only check() can tell whether the rows are true.
   Stored<RowSummary> summary(const TreeNode& node);
@@ -103,6 +108,13 @@ class StoredHistory {
     FoundEntry entry(u64 index) const;
   };
 
+  // Of a binary search, which passes over the segments from the middle to `next` since they lack the stream.
+  struct Bracket {
+    SegmentNumber first = 0;
+    SegmentNumber end = 0;
+    SegmentNumber next = first + (end - first) / 2;
+  };
+
   // A repair leaves the first copy where it is. Trying that one first saves a listing.
   enum class Order : u8 { first_copy_first, current_copy_first };
   using Choice = std::function<Expected<u64>(const ObjectReader&)>;
@@ -112,6 +124,9 @@ class StoredHistory {
   // Until `use` succeeds.
   Stored<> try_copies(const ObjectId& id, Order order,
                       const std::function<Expected<>(const ObjectReader&)>& use);
+  // Tries a few, from where the last call for that object ended.
+  bool sweep(const ObjectId& id, std::span<const StoredCopy> copies,
+             const std::function<bool(const StoredCopy&)>& works);
   Stored<ObjectReader> open_current(const ObjectId& id);
   std::vector<ObjectRemains> remains_of(const ObjectId& id);
   // Lists of their roots, by the names in the store. Zeros stand for a child that has no name, or no other.
@@ -122,13 +137,18 @@ class StoredHistory {
   // Each gives nothing if the cover lacks the chunk. They add to the effort and the flaw of `findings`.
   std::optional<OpenChunk> chunk_at(const Cover& cover, Position position, Findings& findings);
   std::optional<OpenChunk> chunk_with(const Cover& cover, Stream stream, u64 number, Findings& findings);
+  // Among the subtrees that lack their rows. A search that takes too long goes on at the next call.
+  const Subtree* search_summaries(const Cover& cover, Stream stream, u64 number, Findings& findings);
   Findings follow(const Cover& cover, Position start, u32 max_count,
                   const std::function<Position(const FoundEntry&)>& next_after);
 
   TreeShape shape_;
   StoreReader& store_;
   ChunkCheck chunk_check_;
+  std::atomic<bool> tries_every_copy_ = false;
   std::mutex mutex_;
+  std::map<ObjectId, std::size_t> sweeps_;
+  std::map<std::pair<Stream, u64>, Bracket> unfinished_searches_;
   std::map<StoredCopy, Reader> headers_;  // a cache, which check() and summary() bypass
   ChunkCache recent_chunks_;              // for a slow store; a directory has the kernel's
 };
