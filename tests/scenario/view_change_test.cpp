@@ -385,7 +385,7 @@ TEST_F(ViewChanges, AReplicaThatCrashesBetweenVoteAndSendPreparesNoRival) {
   leader.hooks.send_to_peer = [](PeerId, const PeerMessage&) {};
   restart({1, 3});
   heal();
-  give_the_word_at_once(world());
+  ASSERT_EQ(give_the_word_at_once(world()), (std::set<Seat>{1, 3}));
   ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && machines(3).is_voting(); }));
   ASSERT_EQ(report(1).view, first.view);
 
@@ -416,7 +416,7 @@ TEST_F(ViewChanges, NorDoesOneThatHasCaughtUpSince) {
   restart({1, 3});
   heal();
   drop([](Seat, Seat, const PeerMessage& message) { return is<Progress>(message); });
-  give_the_word_at_once(world());
+  ASSERT_EQ(give_the_word_at_once(world()), (std::set<Seat>{1, 3}));
   ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && report(1).executed == missed; }));
 
   leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));
@@ -451,7 +451,7 @@ TEST_F(ViewChanges, AReplicaWhoseReplayStopsShortOfItsEpochPreparesNoRival) {
   ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
   disk.repair();
   ASSERT_TRUE(eventually([&] { return report(1).epoch == first.block.epoch; }));
-  give_the_word_at_once(world());
+  ASSERT_EQ(give_the_word_at_once(world()), (std::set<Seat>{1}));
   stage().run_for(200ms);
 
   leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));
