@@ -58,7 +58,7 @@ def test_segments_that_were_given_up_mislead_neither_audit_nor_recover(new_clust
     assert cluster.json(*examine)["stores_end"]["position"] == end and 70 + cluster.shape.gateways + 2 < stored
 
 
-@pytest.mark.parametrize("flags", [[], ["--keep-stores"]])
+@pytest.mark.parametrize("flags", [[], ["--keep-stores", "--trust-seat", 0]])
 def test_a_later_clusters_stores_are_not_restored_under_the_earlier_genesis(new_cluster, new_gateway, flags):
     cluster = new_cluster(segment_bits=6, doors=0)
     pay(cluster, new_gateway, "first", 70)

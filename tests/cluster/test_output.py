@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import KEELHOLD, PATIENCE_S, Shape
+from harness import KEELHOLD, PATIENCE_S, Shape, keelhold
 from harness.programs import run
 
 
@@ -52,9 +52,9 @@ def test_a_report_that_was_lost_is_a_failure(cluster):
 
 
 def test_an_order_with_json_says_how_to_ask_again_before_it_is_sent(cluster):
-    fund = ["admin", "fund", "--account", 3, "--amount", 7, "--json"]
-    advice = cluster.run(*fund).stderr.partition("ask again by adding ")[2].rstrip(".\n").split()
-    cluster.run(*fund, *advice)
+    fund = ["admin", "fund", "--dir", cluster.dir, "--account", 3, "--amount", 7, "--json"]
+    advice = keelhold(*fund).stderr.partition("ask again by adding ")[2].rstrip(".\n").split()
+    keelhold(*fund, *advice)
     assert cluster.json("audit")["funded"] == 7
 
 
