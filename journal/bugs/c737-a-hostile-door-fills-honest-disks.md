@@ -14,5 +14,6 @@ To its peers that looks like a signature check that takes long, which `spec/batc
 **Rejected.** Refusing such a batch even on the word of f+1 seats. Replicas become full at different moments, so an honest leader's block could then lack its votes.
 
 **Cost.** When the limit is reached, a read can wait about a second, once. The highest limit among the honest seats is what binds a hostile one, so each seat's must fit on every seat's disks.
+A replica counts every segment as large as the last that it sealed, or at 86 bytes an entry before its first. So each rebuild can let one more segment in, until that lower count reaches the limit too.
 
 **Tests.** `FullStores.*`, `SafeMark.ASuccessorCounts*`, and a tenth of the seeds above 300, whose limit is 4 KiB. Mutants `full-replica-vouches`, `full-replica-forgets-at-epoch`, `full-successor-has-room` and `full-door-keeps-its-run`.
