@@ -1,5 +1,6 @@
 // Statements, old verdicts and the auditor's reads, wherever the entries are.
 
+#include "fakes/known_bug.hpp"
 #include "unit/vault/history_world.hpp"
 
 namespace keelhold::history_test {
@@ -235,6 +236,42 @@ TEST_F(Queries, AreAnsweredInTheEndThoughEveryVaultTakesFiveSeconds) {
   for (const auto& vault : vaults) vault->tamper = nullptr;
   expect_verdict(0, 0, entries.size());
   EXPECT_TRUE(is_answered);
+}
+
+// All stores are on one service, which manages five look-ups a second. Each statement needs one to begin.
+TEST_F(Queries, StatementsBeginWithinAMinuteIfASlowServiceCanReadThatMuch) {
+  settle(200 * segment_entries + 3);
+  const auto busy_until = std::make_shared<Time>();
+  for (const auto& vault : vaults) {
+    vault->tamper = [this, busy_until](HistoryMessage& message) {
+      auto* reply = std::get_if<LookedUp>(&message);
+      // A vault drops a look-up that has waited so long.
+      if (reply != nullptr && *busy_until > scheduler.now() + 3s) reply->entries.clear();
+      if (reply == nullptr || reply->entries.empty()) return Duration{};
+      *busy_until = std::max(*busy_until, scheduler.now()) + 200ms;
+      return *busy_until - scheduler.now();
+    };
+  }
+  std::map<u64, WalkAccount> waiting;
+  for (u64 caller = 0; caller < 200; ++caller) {
+    const auto account = static_cast<AccountId>(caller % 16);
+    const std::vector<Position> statement = statement_of(account, entries.size() - 10 * caller - 100);
+    if (statement.empty()) continue;
+    waiting[caller] = {caller, ledger.owner(account).value(), account, statement[0], 4, entries.size()};
+  }
+  ASSERT_GT(waiting.size(), 100U);
+  for (const auto& [caller, query] : waiting) replicas[0]->archive.on_query(caller, query);
+  for (int second = 0; second < 60; ++second) {
+    replicas[0]->runtime.wake();
+    scheduler.run_for(1s);
+    for (const FromDoor& reply : std::exchange(replicas[0]->replies, {})) {
+      const auto& page = std::get<Entries>(reply);
+      if (page.entries.empty()) replicas[0]->archive.on_query(page.query, waiting.at(page.query));
+      if (!page.entries.empty()) waiting.erase(page.query);
+    }
+  }
+  const KnownBug known("R282");
+  EXPECT_EQ(waiting.size(), 0U);
 }
 
 TEST_F(Queries, DamageMetByAQueryIsBypassedAndRepairedAtOnce) {

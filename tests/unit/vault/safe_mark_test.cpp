@@ -1,5 +1,6 @@
 // What may hold up the mark below which replicas drop their segments, and what may not.
 
+#include "history/entries.hpp"
 #include "storage/first_disk.hpp"
 #include "unit/vault/history_world.hpp"
 
@@ -62,7 +63,7 @@ TEST_F(SafeMark, PassesLostSegmentsAndPagesOnceAQuorumOfStoresIsAccepted) {
 TEST_F(SafeMark, PassesALossAtTheEndOfAcceptedStoresButNoLaterOne) {
   settle(5);
   grow_unheard(6 * segment_entries);
-  for (Seat seat = 0; seat < seats; ++seat) accept(seat, 5);
+  for (Seat seat = 0; seat < seats; ++seat) accept(seat, 6);
   grow_to_segments(9);
   scheduler.run_for(20s);
   EXPECT_EQ(mark(), 9U);
@@ -72,18 +73,39 @@ TEST_F(SafeMark, PassesALossAtTheEndOfAcceptedStoresButNoLaterOne) {
   EXPECT_EQ(mark(), 9U);
 }
 
+TEST_F(SafeMark, DoesNotPassALossThatDirectlyFollowsTheAcceptance) {
+  settle(5);
+  for (Seat seat = 0; seat < seats; ++seat) accept(seat, 5);
+  grow_unheard(6 * segment_entries);
+  grow_to_segments(9);
+  scheduler.run_for(20s);
+  EXPECT_EQ(mark(), 5U);
+  EXPECT_TRUE(vaults[0]->vault.report().waits_for_lost);
+}
+
 TEST_F(SafeMark, PassesNothingInAcceptedStoresThatReplicasStillHave) {
   settle(5);
   grow_unheard(6 * segment_entries);
   vaults = {};
   grow_to_segments(20);
   for (Seat seat = 0; seat < seats; ++seat) {
-    accept(seat, 5);
+    accept(seat, 20);
     vaults[seat]->store.is_full = [] { return true; };
   }
   scheduler.run_for(30s);
   EXPECT_LE(mark(), 6U);
   expect_whole(replica_disks[0], {6, 20});
+}
+
+TEST_F(SafeMark, ASuccessorCountsTheUnsafeSegmentsThatItHasYetToFetch) {
+  settle(5);
+  vaults = {};
+  grow_to_segments(20);
+  replace_replica(0);
+  replicas[0]->runtime.stall_bulk_read(10s);
+  scheduler.run_for(1s);
+  ASSERT_FALSE(fakes::segment_file(replica_disks[0], 10));
+  EXPECT_GE(replicas[0]->archive.unsafe_bytes(), 15 * nominal_segment_bytes(shape));
 }
 
 TEST_F(SafeMark, BeginsAfterTheHistoryThatTheClusterBeganWith) {
