@@ -188,6 +188,7 @@ void print(const AuditReport& report, Output& output) {
   if (is_complete) {
     output.say("The audit is clean.");
   } else {
+    output.status_if_done = exit_incomplete;
     output.say(
         "The journal is sound, but the audit is INCOMPLETE: {} of {} balances were not compared with it.",
         report.accounts - report.accounts_compared, report.accounts);

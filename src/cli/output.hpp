@@ -9,6 +9,7 @@ namespace keelhold::cli {
 
 inline constexpr int exit_failed = 1;
 inline constexpr int exit_misused = 2;
+inline constexpr int exit_incomplete = 3;
 
 // All that a command puts on standard output. A command fails if any of it could not be written.
 struct Output {
@@ -19,6 +20,7 @@ struct Output {
   // Runs when the command's last word is written, unless some of its output was lost. If it fails, so does
   // the command.
   std::function<Expected<>()> on_delivered;
+  int status_if_done = 0;
 
   // Prints a line for a person at once. With --json it prints nothing.
   template <class... Args>

@@ -85,7 +85,8 @@ int run(const Program& program, int argc, char** argv, Output& output) {
     if (!command.options->parsed()) continue;
     const Expected<> done =
         check_format_of_directory(*command.options).and_then([&] { return command.action(output); });
-    return done ? output.finish(0) : output.finish(exit_failed, done.error().message);
+    const int status = done ? output.finish(0) : output.finish(exit_failed, done.error().message);
+    return status == 0 ? output.status_if_done : status;
   }
   return output.finish(exit_misused, "name a command (see --help)");
 }

@@ -90,6 +90,7 @@ def test_an_audit_takes_no_date_for_a_position_and_says_what_it_did_not_compare(
     for gateways, missed in ((0, 200), (1, 150)):
         (office / "keys" / "gateways").write_bytes((cluster.dir / "keys" / "gateways").read_bytes()[:32 * gateways])
         audit = ["audit", "--dir", office, "--key", cluster.dir / "keys" / "clerk"]
+        assert keelhold(*audit).returncode == keelhold(*audit, "--json").returncode == 3
         said = keelhold(*audit).stdout
         assert "clean" not in said and f"INCOMPLETE: {missed} of 200 balances were not compared" in said
         assert json.loads(keelhold(*audit, "--json").stdout)["complete"] is False

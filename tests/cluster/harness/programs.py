@@ -18,7 +18,8 @@ WIDE_NUMBERS = {"account", "amount", "balance", "credit", "debit", "first_accoun
 def run(program, arguments, check, timeout_s=2 * PATIENCE_S, input=""):
     command = [str(program), *map(str, arguments)]
     result = subprocess.run(command, input=input, capture_output=True, text=True, timeout=timeout_s)
-    if check:
+    is_incomplete_audit = command[1:2] == ["audit"] and result.returncode == 3
+    if check and not is_incomplete_audit:
         assert result.returncode == 0, (
             f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
     return result
