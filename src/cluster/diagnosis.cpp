@@ -1,5 +1,7 @@
 #include "cluster/diagnosis.hpp"
 
+#include <fmt/ranges.h>
+
 #include <map>
 #include <set>
 
@@ -143,6 +145,36 @@ void raise_for_times(SeatHealth& seat, std::optional<Duration> usual_sync,
         {"replica_lagging", fmt::format("its replica is at least {} blocks behind", behind)});
 }
 
+// By seat: the others that it does not hear, and that do not hear it, though most seats hear both.
+using CutLinks = std::vector<std::set<Seat>>;
+
+CutLinks cut_links(const std::vector<SeatSurvey>& seats, const Testimony& testimony, const Diagnosis& found) {
+  const auto misses = [&](Seat seat, Seat other) {
+    return found.seats[seat].is_reached && has_voted_for(seats[seat], unreached_after) &&
+           testimony.observers().at(seat).peers[other].silent_for >= unreached_after;
+  };
+  CutLinks cuts(seats.size());
+  for (const auto& [seat, said] : testimony.observers()) {
+    for (const auto& [other, answered] : testimony.observers()) {
+      if (seat != other && misses(seat, other) && misses(other, seat)) cuts[seat].insert(other);
+    }
+  }
+  return cuts;
+}
+
+// A quorum's seats must all hear each other. Without these, they do.
+std::set<Seat> one_end_of_each(CutLinks cuts) {
+  std::set<Seat> ends;
+  while (true) {
+    const auto worst = std::ranges::max_element(cuts, {}, [](const auto& peers) { return peers.size(); });
+    if (worst == cuts.end() || worst->empty()) return ends;
+    const auto seat = static_cast<Seat>(worst - cuts.begin());
+    ends.insert(seat);
+    worst->clear();
+    for (std::set<Seat>& peers : cuts) peers.erase(seat);
+  }
+}
+
 std::vector<MemberId> flooders_of(const std::vector<SeatSurvey>& seats) {
   std::map<MemberId, std::set<Seat>> accusers;
   for (const SeatSurvey& seat : seats) {
@@ -168,6 +200,8 @@ Diagnosis diagnose(const std::vector<SeatSurvey>& seats) {
   for (const SeatSurvey& seat : seats) found.seats.push_back(testimony.about(seat.status.seat));
   const std::optional<Duration> usual_sync = testimony.usual(found.seats, &SeatHealth::sync);
   const std::optional<Duration> usual_delay = testimony.usual(found.seats, &SeatHealth::delay);
+  const CutLinks cuts = cut_links(seats, testimony, found);
+  const std::set<Seat> cut_off = one_end_of_each(cuts);
   for (const SeatSurvey& seat : seats) {
     SeatHealth& health = found.seats[seat.status.seat];
     // A new replica's own figure is partly from its time as a successor, which is busy by design.
@@ -182,9 +216,15 @@ Diagnosis diagnose(const std::vector<SeatSurvey>& seats) {
       health.alarms.push_back(
           {"replica_unreached", "its replica says that it votes, but other seats have not heard it for 5 s"});
     }
-    if (!health.is_reached || voter_of(seat) == nullptr) continue;
-    ++found.spare_seats;
-    if (health.alarms.empty()) ++found.spare_healthy_seats;
+    if (health.is_reached && voter_of(seat) != nullptr && !cut_off.contains(seat.status.seat)) {
+      ++found.spare_seats;
+      if (health.alarms.empty()) ++found.spare_healthy_seats;
+    }
+    if (const std::set<Seat>& peers = cuts[seat.status.seat]; !peers.empty()) {
+      health.alarms.push_back(
+          {"replica_unreached", fmt::format("its replica has had no link to seat{} {} for 5 s",
+                                            peers.size() > 1 ? "s" : "", fmt::join(peers, ", "))});
+    }
   }
   // While the cluster itself is slow, a member may be throttled for no fault of its own.
   if (found.spare_healthy_seats >= 0 && usual_sync < sync_that_throttles_all)

@@ -127,6 +127,18 @@ TEST_P(Diagnoses, CountOutASeatThatVotesUnheard) {
   EXPECT_THAT(named(), IsEmpty());
 }
 
+TEST_P(Diagnoses, NameACutLinkOnTheWordOfBothEndsAndCountOnlyOneOfThem) {
+  peer(0, 2).silent_for = 6s;
+  EXPECT_THAT(named(), IsEmpty());
+  EXPECT_EQ(diagnose(seats).spare_seats, f);
+  peer(2, 0).silent_for = 6s;
+  EXPECT_THAT(named(), ElementsAre("0 replica_unreached", "2 replica_unreached"));
+  EXPECT_EQ(diagnose(seats).spare_seats, f - 1);
+  EXPECT_EQ(diagnose(seats).spare_healthy_seats, f - 1);
+  report(2).first_vote = seats[2].status.clock - 100ms;
+  EXPECT_THAT(named(), IsEmpty());
+}
+
 TEST_P(Diagnoses, NameAMemberOnTheWordOfMoreThanFSeatsHoweverManyDoorsThoseHave) {
   for (Seat seat = 0; seat <= f; ++seat) {
     EXPECT_THAT(named(), IsEmpty());
