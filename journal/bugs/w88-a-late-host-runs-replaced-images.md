@@ -9,8 +9,8 @@
 **Fix.** The warden raises `images_behind` for a host whose list has been older than another's for 10 s. The guide says to give a late host the newest `images`.
 The host is still used: leaving it out on another agent's word would let one lying agent idle the seat.
 
-**What remains.** A warden sees only its own seat. If the operators give an upgrade to none of a seat's hosts, no alarm says so, and only `relink` shows it.
+A warden sees only its own seat. So `status` and the console raise the same alarm for a seat of which no host has a list that f+1 seats have.
 
-**Tests.** `OldImages.*`. Mutant `old-images-raise-no-alarm`.
+**Tests.** `OldImages.*`, `Surveys.NameASeatThatLacksTheImages*`. Mutant `old-images-raise-no-alarm`.
 
 **Cost.** None.

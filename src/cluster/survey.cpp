@@ -129,6 +129,22 @@ std::optional<Seat> Survey::leader() const {
   return std::get<Seat>(claims[f]);
 }
 
+void Survey::add_alarms_for_old_images() {
+  std::vector<u64> newest(seats.size());
+  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+    for (const std::optional<HostStatus>& host : seats[seat].status.hosts) {
+      if (host) newest[seat] = std::max(newest[seat], host->report.image_list_version);
+    }
+  }
+  const u64 approved = nth_highest(newest, (seats.size() - 1) / 3 + 1);
+  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+    if (newest[seat] == 0 || newest[seat] >= approved) continue;
+    seats[seat].status.alarms.push_back(
+        {"images_behind",
+         fmt::format("no host of the seat has list {} of images, which other seats have", approved)});
+  }
+}
+
 Expected<Surveyor> Surveyor::open(const ClusterDirectory& directory,
                                   const std::optional<std::filesystem::path>& key_file) {
   auto configs = directory.load_warden_configs();
@@ -154,6 +170,7 @@ Survey Surveyor::survey(Duration limit) const {
         {configs_[seat], answer.has_value(), answer ? std::move(*answer) : last_saved(seat)});
     survey.seats.back().vet();
   }
+  survey.add_alarms_for_old_images();
   return survey;
 }
 

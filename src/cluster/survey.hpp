@@ -47,6 +47,9 @@ struct Survey {
   std::optional<u64> journal_size() const;
   // As the voting replicas see it, leaving out the f that claim the latest view.
   std::optional<Seat> leader() const;
+
+  // For each seat of which no host has a list of images that f + 1 seats have. Its warden cannot tell.
+  void add_alarms_for_old_images();
 };
 
 // Asks a cluster's wardens, with the console's key.

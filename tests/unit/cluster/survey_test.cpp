@@ -35,5 +35,21 @@ TEST(Surveys, TakeTheVotingReplicasWordBeforeTheFirstBlock) {
   EXPECT_EQ(survey.epoch(), Epoch{});
 }
 
+TEST(Surveys, NameASeatThatLacksTheImagesOfMoreThanFOthers) {
+  const auto named = [](std::initializer_list<u64> lists) {
+    Survey survey;
+    for (const u64 list : lists)
+      survey.seats.emplace_back().status.hosts = {std::nullopt, HostStatus{{.image_list_version = list}}};
+    survey.add_alarms_for_old_images();
+    std::string marks;
+    for (const SeatSurvey& seat : survey.seats)
+      marks += std::ranges::count(seat.status.alarms, "images_behind", &Alarm::name) > 0 ? '!' : '.';
+    return marks;
+  };
+  EXPECT_EQ(named({1, 1, 1, 99}), "....");
+  EXPECT_EQ(named({1, 2, 0, 2}), "!...");
+  EXPECT_EQ(named({2, 2, 2, 2}), "....");
+}
+
 }  // namespace
 }  // namespace keelhold
