@@ -290,7 +290,7 @@ void StoreFiller::store(const TreeNode& node, Offer offer) {
         tasks_[node.id].is_busy = false;
         parts_.health.on_offer_ended();
         if (outcome.first.status != OfferResult::Status::stored) return on_refused(node.id, outcome.first);
-        parts_.health.on_written();
+        parts_.health.on_written(node.id);
         if (!is_page) return on_stored(node, std::move(outcome.second));
         tasks_[node.id].has_page = true;
       });
@@ -330,6 +330,7 @@ void StoreFiller::on_refused(NodeId node, const OfferResult& result) {
   } else {
     parts_.health.on_write_failed(
         result.status == Status::full ? StoreTrouble::full : StoreTrouble::unwritable, result.cause);
+    if (result.status != Status::full) parts_.health.on_unwritable(node);
     // The next try is for another node, in case only this one fails.
     writes_resume_ = again;
     task.not_before = again + retry_gap / 2;
@@ -340,6 +341,7 @@ void StoreFiller::on_complete(Subtree subtree) {
   const NodeId node = subtree.node.id;
   const auto is_within = [&](NodeId one) { return shape_.contains(node, one); };
   parts_.cover.add(std::move(subtree));
+  parts_.health.on_complete(is_within);
   if (node.level == 0) {
     tasks_.erase(node);
     lost_.erase(node);

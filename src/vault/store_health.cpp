@@ -9,6 +9,11 @@ constexpr Duration own_pause = 1s;
 
 }  // namespace
 
+StoreTrouble StoreHealth::trouble() const {
+  if (is_unreadable_) return StoreTrouble::unreadable;
+  return can_write() && !unwritable_.empty() ? StoreTrouble::unwritable : write_trouble_;
+}
+
 void StoreHealth::on_read() {
   ++reads_;
   is_unreadable_ = false;
@@ -42,7 +47,12 @@ void StoreHealth::poll() {
   if (offers_waited_ > offer_timeout) on_write_failed(StoreTrouble::unwritable, "its writes hang");
 }
 
-void StoreHealth::on_written() {
+void StoreHealth::on_unwritable(NodeId node) {
+  if (unwritable_.size() < max_failures_kept) unwritable_.insert(node);
+}
+
+void StoreHealth::on_written(NodeId node) {
+  unwritable_.erase(node);
   if (std::exchange(write_trouble_, StoreTrouble::none) != StoreTrouble::none)
     runtime_.info("the store takes objects again");
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/runtime.hpp"
 #include "history/stored_history.hpp"
 #include "protocol/vault_report.hpp"
@@ -11,7 +13,7 @@ class StoreHealth {
  public:
   explicit StoreHealth(Runtime& runtime) : runtime_(runtime) {}
 
-  StoreTrouble trouble() const { return is_unreadable_ ? StoreTrouble::unreadable : write_trouble_; }
+  StoreTrouble trouble() const;
   bool can_write() const { return write_trouble_ == StoreTrouble::none; }
 
   void on_read();
@@ -25,8 +27,11 @@ class StoreHealth {
   void on_offer_ended();
   void poll();
 
-  void on_written();
+  void on_written(NodeId node);
   void on_write_failed(StoreTrouble trouble, std::string_view cause);
+  // The store is in trouble until it has this node, whatever else it takes meanwhile.
+  void on_unwritable(NodeId node);
+  void on_complete(const std::function<bool(NodeId)>& is_within) { std::erase_if(unwritable_, is_within); }
 
  private:
   Runtime& runtime_;
@@ -36,6 +41,7 @@ class StoreHealth {
   Time last_poll_;
   bool is_unreadable_ = false;
   StoreTrouble write_trouble_ = StoreTrouble::none;
+  std::set<NodeId> unwritable_;
   std::map<NodeId, u64> failed_after_;  // so many reads that worked
 };
 

@@ -341,12 +341,17 @@ void VaultKeeper::describe_store(const VaultReport& report, WardenStatus& status
   }
   if (runtime_.now() > last_with_checkpoint_ + time_to_store_checkpoint)
     alarm("checkpoint_late", "lacks a checkpoint that was due hours ago");
-  if (report.missing > 0) {
+  // A new vault takes some seconds to call a segment missing, however long ago that was sealed.
+  const SegmentNumber due = std::min(lately_sealed_[0], report.sealed.value_or(0));
+  if (const u64 missing = std::max(report.missing, due - std::min(due, report.stored)); missing > 0) {
     const StoreContents contents = store_on(state_.vault.last_host.value_or(0)).contents;
     const bool is_new = contents == StoreContents::empty || contents == StoreContents::partial;
     alarm("store_incomplete",
-          fmt::format("lacks {} segments{}{}", report.missing, is_new ? ". It is new, and counts once it has them" : "",
-                      is_new && !report.lost.empty() ? ": bring back the old store, or else run `keelhold store accept`" : ""));
+          fmt::format("lacks {} segments{}{}", missing,
+                      is_new ? ". It is new, and counts once it has them" : "",
+                      is_new && !report.lost.empty()
+                          ? ": bring back the old store, or else run `keelhold store accept`"
+                          : ""));
   } else if (!reports().empty() && is_behind(report)) {
     alarm("store_incomplete", fmt::format("lacks {} segments, of which its vault has not heard",
                                           lately_sealed_[0] - report.sealed.value_or(0)));

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import PATIENCE_S, Process, disks, stores, wait_until
+from harness import PATIENCE_S, Process, disks, stores, holds_for, wait_until
 from harness.attacker import Attacker
 from harness.console import Console
 from harness.rebuilds import SHORT_PERIOD
@@ -147,7 +147,7 @@ def test_a_store_that_cannot_be_written_raises_an_alarm_and_catches_up(move_to_t
 
 
 def test_a_folder_that_cannot_be_written_raises_an_alarm_and_catches_up(new_cluster):
-    """Other objects are still stored, so the store is incomplete, but does not fail as a whole."""
+    """Other objects are still stored, which must not end the alarm."""
     cluster = new_cluster(**HISTORY)
     store = store_of(cluster, SEAT)
     # A file has the name of the folder that the segments from 256 on need.
@@ -155,6 +155,8 @@ def test_a_folder_that_cannot_be_written_raises_an_alarm_and_catches_up(new_clus
     load = cluster.start_load(rate=1000)
     wait_until("just that seat says so", lambda: alarmed(cluster, "store_incomplete") == {SEAT})
     assert not cluster.seat(SEAT)["history_complete"]
+    wait_until("it says why", lambda: SEAT in alarmed(cluster, "store_failing"))
+    holds_for(10, "it says why", lambda: SEAT in alarmed(cluster, "store_failing", "warden_silent"))
     cluster.wait_for_progress(300)
     obstacle.unlink()
     assert_all_is_well(cluster, load)

@@ -23,7 +23,7 @@ TEST(StoreHealth, WritesThatHangAreTroubleAndTheVaultsOwnPauseIsNot) {
   pass(110, 100ms);
   EXPECT_EQ(health.trouble(), StoreTrouble::unwritable);
   health.on_offer_ended();
-  health.on_written();
+  health.on_written({});
   pass(110, 100ms);
   EXPECT_EQ(health.trouble(), StoreTrouble::none);
 }
