@@ -14,4 +14,4 @@ Now a verifier that knows both lists believes the key for neither seat, until on
 
 **Tests.** `WardenKeys.*` in `unit_warden`, `AbandonedWardens.AKeyThatTwoLists*` in `unit_protocol`, and a receipt vector.
 
-**Cost.** Two seats that share a key have no vote. `submit` on two machines still accepts both motions, and no alarm names the shared key.
+**Cost.** Two seats that share a key have no vote. `submit` on two machines still accepts both motions, and wardens then raise `warden_key_shared` (`ClusterAlarms.WardenKeyShared`).

@@ -11,6 +11,14 @@ So a long fetch of a large state raises no alarm either. Going through damaged c
 
 **Rejected.** An alarm of its own for congestion: `disk_slow` and `replica_lagging` are there for a slow seat.
 
-**Cost.** None. If every seat that has a block takes over 5 s to send any of it, the alarm is still raised.
+**What that left.** The alarm was still raised if the one seat that had a block took over 5 s to send any of it, or if all links stalled. Silence was taken for a denial. Now the wait is two minutes:
+- while a peer says that it has executed the block, and has not answered that it lacks the batch;
+- while a checkpoint is being fetched of which no piece has come damaged;
+- while the replica hears fewer than 2f other seats, or one only after 2 s.
 
-**Test.** `MisleadingAlarms.SlowCheckpointsAreNotCalledLostBatches`.
+An honest replica whose read takes one minute is ended as hung. Without any limit, a faulty seat could claim the block, never send it, and so hide a real loss.
+We read every other alarm that leads to `recover` for the same mistake, and found [R975](r975-slow-witnesses-are-said-to-have-lost-votes.md).
+
+**Cost.** In those three cases a real loss is named two minutes later. A replica that is restarted begins the first two waits again, so with leases under two minutes a faulty seat can keep the alarm off.
+
+**Tests.** `MisleadingAlarms.SlowCheckpoints*`, `.Batches*`, `.ACheckpointThatIsSlow*` and `.ASeatThatNeverSends*`.

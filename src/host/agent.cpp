@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/overloaded.hpp"
+#include "protocol/clock_refusal.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/trace.hpp"
 
@@ -90,7 +91,7 @@ void Agent::on_relay(const Relay& relay) {
     // would end the lease at the wrong time, and the process would misdate blocks.
     const Time starts = grant->lease.terms.starts;
     if (starts < process->began - 2 * limits::clock_skew || starts > runtime_.now() + 2 * limits::clock_skew)
-      return kill(relay.bay, bays_[relay.bay], "its host's clock disagrees with the start of its lease");
+      return kill(relay.bay, bays_[relay.bay], clock_refusal);
     process->report.granted = true;
     process->heard = runtime_.now();
     process->deadline = grant->lease.terms.expires;

@@ -456,6 +456,8 @@ class Host final : public Machine {
                     .ignores_images = images_.ignores_store(),
                     .lacks_bbr = !config_.listen.ip.is_loopback() && !check_congestion_control(),
                     .release = this_release()};
+    if (!host_report_.flooded_from && witness_ != nullptr)
+      host_report_.flooded_from = witness_->flooded_from();
     for (auto& [bay, process] : processes_) {
       process.usage = usage_of(process.pid);
       log_refusal(bay);

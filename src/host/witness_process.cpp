@@ -46,8 +46,9 @@ Expected<> WitnessProcess::start() {
   running_ = std::make_unique<Running>(std::move(*handle));
   running_->ending.emplace(loop_, running_->handle.descriptor(),
                            [this] { on_ended(describe_exit(running_->handle.reap())); });
-  const auto on_report = [this](WitnessReport report) {
-    report_ = std::move(report);
+  const auto on_report = [this](FromWitnessProcess said) {
+    report_ = std::move(said.report);
+    running_->flooded_from = said.flooded_from;
     last_end_.clear();
     failures_ = 0;
     heard_ = waiting_since_ = loop_.now();

@@ -4,7 +4,7 @@
 #include "net/pipe_channel.hpp"
 #include "os/logic_loop.hpp"
 #include "os/spawn.hpp"
-#include "protocol/witness_messages.hpp"
+#include "witness/shell/run.hpp"
 
 namespace keelhold {
 
@@ -22,14 +22,16 @@ class WitnessProcess {
 
   Time poll();
   WitnessReport report() const;
+  std::optional<IpAddress> flooded_from() const { return running_ ? running_->flooded_from : std::nullopt; }
 
  private:
   struct Running {
     explicit Running(ProcessHandle started) : handle(std::move(started)) {}
 
     ProcessHandle handle;
+    std::optional<IpAddress> flooded_from;
     std::optional<Watch> ending;
-    std::optional<ControlChannel<WitnessReport, std::monostate>> channel;
+    std::optional<ControlChannel<FromWitnessProcess, std::monostate>> channel;
   };
 
   Expected<> start();

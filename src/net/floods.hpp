@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/time.hpp"
+#include "protocol/flood_source.hpp"
 #include "protocol/genesis.hpp"
 
 namespace keelhold {
@@ -21,8 +22,8 @@ struct DisplacedConnections {
 };
 DisplacedConnections displaced_connections();
 
-// While connections are being displaced by the hundred, and for a few seconds after: the address that lost
-// most of them, if any lost a majority, and otherwise one of those that lost some.
+// An address whose own connections are being displaced by the hundred, and for a few seconds after. Failing
+// that, `many_addresses`, once all together have been for longer than honest callers need after a restart.
 std::optional<IpAddress> flood_source(Time now);
 
 // Addresses from which a listener expects callers. When it is full it forgets the oldest.

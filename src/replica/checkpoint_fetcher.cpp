@@ -1,5 +1,7 @@
 #include "replica/checkpoint_fetcher.hpp"
 
+#include "protocol/slowest_answer.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -20,7 +22,7 @@ void CheckpointFetcher::on_piece(PeerId from, const Piece& piece) {
   if (!is_fetching()) return;
   const u32 before = pieces_fetched();
   transfer_->on_piece(from, piece);
-  if (pieces_fetched() > before && !is_retrying_) worked_at_ = process_.now();
+  if (pieces_fetched() > before && !is_retrying()) worked_at_ = progress_at_ = process_.now();
 }
 
 Time CheckpointFetcher::poll(std::optional<Height> executed, bool needs_state, const Executor* state) {
@@ -30,6 +32,7 @@ Time CheckpointFetcher::poll(std::optional<Height> executed, bool needs_state, c
   if (needs_state && (!transfer_ || transfer_->is_stalled())) choose_checkpoint(executed);
   drop_unwanted_file();
   if (!transfer_) return never;
+  if (!is_retrying() && process_.now() < progress_at_ + slowest_answer) worked_at_ = process_.now();
   if (!writing_) write_next_piece();
   if (!transfer_->is_complete()) return transfer_->poll();
   if (!writing_) install(state);
@@ -78,8 +81,10 @@ void CheckpointFetcher::choose_checkpoint(std::optional<Height> executed) {
     return;
   }
   std::size_t choice = 0;
-  is_retrying_ = transfer_ && transfer_->looks_hopeless();
-  if (is_retrying_) {
+  if (transfer_ && transfer_->has_met_damage()) damaged_.insert(transfer_->target());
+  std::erase_if(damaged_, [&](const CheckpointName& name) { return std::ranges::count(names, name) == 0; });
+  if (!transfer_) progress_at_ = process_.now();
+  if (transfer_ && transfer_->looks_hopeless()) {
     const auto tried = std::ranges::find(names, transfer_->target());
     if (tried != names.end()) choice = static_cast<std::size_t>(tried - names.begin() + 1) % names.size();
   }

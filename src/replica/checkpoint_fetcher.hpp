@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "execution/executor.hpp"
 #include "storage/checkpoints.hpp"
@@ -26,8 +27,8 @@ class CheckpointFetcher {
   // This replica once held it, so one seat's copy is enough.
   void vouch_for(const CheckpointName& name) { once_held_ = name; }
 
-  // When a piece last came, or was being written.
-  Time worked_at() const { return (writing_ && !is_retrying_) || installing_ ? process_.now() : worked_at_; }
+  // When a piece last came, was owed, or was being written.
+  Time worked_at() const { return (writing_ && !is_retrying()) || installing_ ? process_.now() : worked_at_; }
   // From choosing a checkpoint until it is installed or given up.
   bool is_busy() const { return transfer_.has_value(); }
   u32 pieces_fetched() const { return transfer_ ? transfer_->pieces_fetched() : 0; }
@@ -45,6 +46,8 @@ class CheckpointFetcher {
   };
 
   bool is_fetching() const { return transfer_ && !installing_; }
+  // Taking damaged checkpoints in turn is no progress.
+  bool is_retrying() const { return transfer_ && damaged_.contains(transfer_->target()); }
   void choose_checkpoint(std::optional<Height> executed);
   void drop_unwanted_file();
   void write_next_piece();
@@ -56,7 +59,8 @@ class CheckpointFetcher {
   OnInstalled on_installed_;
   CheckpointName once_held_;
   Time worked_at_;
-  bool is_retrying_ = false;  // it takes damaged checkpoints in turn, which is no progress
+  Time progress_at_;                  // when the transfer began, or a piece last came
+  std::set<CheckpointName> damaged_;  // of those on offer
   std::optional<StateTransfer> transfer_;
   bool reading_own_pieces_ = false;
   std::optional<PartialFile> partial_;

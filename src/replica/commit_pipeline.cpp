@@ -2,6 +2,7 @@
 
 #include "consensus/checks.hpp"
 #include "consensus/cut.hpp"
+#include "protocol/slowest_answer.hpp"
 
 namespace keelhold {
 namespace {
@@ -196,8 +197,10 @@ std::optional<std::vector<SharedBatch>> CommitPipeline::gather(const Block& bloc
 
   if (const std::pair reached(block.height, held.size()); reached > gathered_) {
     gathered_ = reached;
-    worked_at_ = process_.now();
+    worked_at_ = gathered_at_ = process_.now();
   }
+  if (catch_up_.is_owed_batches() && process_.now() < gathered_at_ + slowest_answer)
+    worked_at_ = process_.now();
   catch_up_.on_batches_missing(std::move(held),
                                epochs_.is_voting() && epochs_.current().views().leader() == process_.seat());
   if (peers_.executed() > block.height + attests_within_blocks) return std::nullopt;

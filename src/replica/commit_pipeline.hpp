@@ -65,7 +65,8 @@ class CommitPipeline {
   const Epochs& epochs() const { return epochs_; }
   // When the state last changed, or else when the process began.
   Time advanced_at() const { return advanced_at_; }
-  // The same, or when a batch of the next block last came, or execution last waited for the disk or itself.
+  // The same, or when a batch of the next block last came or was owed, or execution last waited for the disk
+  // or itself.
   Time worked_at() const { return is_held_up() ? process_.now() : std::max(advanced_at_, worked_at_); }
 
   // Goes on from a checkpoint on its own disk, and from the logged blocks that follow it without a gap.
@@ -123,6 +124,7 @@ class CommitPipeline {
   Time send_attestations_at_ = never;
   Time executed_at_;
   Time worked_at_;
+  Time gathered_at_;
   std::pair<Height, std::size_t> gathered_;  // the most batches that were at hand of an incomplete block
   Time advanced_at_ = process_.now();
 };

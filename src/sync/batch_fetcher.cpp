@@ -95,6 +95,13 @@ bool BatchFetcher::is_turned_away() const {
   return static_cast<std::size_t>(empty) >= process_.cluster.weak_quorum();
 }
 
+bool BatchFetcher::is_owed_the_front() const {
+  return std::ranges::any_of(peers_.all(), [&](const auto& entry) {
+    const ReplicaPeers::Peer& peer = entry.second;
+    return peer.executed > executed_ && sources_[peer.lease.terms.seat].lacked != front();
+  });
+}
+
 bool BatchFetcher::is_resting(const Source& source) const {
   return process_.now() <= source.failed_at + failed_source_rests;
 }
@@ -153,6 +160,7 @@ void BatchFetcher::notice_short_reply() {
     const Seat seat = found->seat;
     if (found->asked.offset == 0 && found->range.begin == front()) {
       rest(seat, std::max<Duration>(*found->answered_after, limits::least_reply_time));
+      sources_[seat].lacked = front();
       missing_since_ = process_.now();
       retry_at_ = process_.now() + least_retry;
     } else if (executed_ + limits::pipeline_depth < found->peers_executed) {

@@ -32,6 +32,8 @@ class BatchFetcher {
 
   // f + 1 seats had nothing when they were last asked for the front.
   bool is_turned_away() const;
+  // A peer says that it has executed the next block, and has not answered that it lacks the front.
+  bool is_owed_the_front() const;
 
   Time poll(Height peers_executed, Height decided_through);
 
@@ -67,6 +69,7 @@ class BatchFetcher {
     Duration last_reply_time{};
     PeerId last_link = 0;
     bool had_nothing = false;
+    std::optional<u64> lacked;  // the front, when it last answered without it
   };
 
   u64 front() const { return position_ + held_bytes_; }

@@ -38,6 +38,7 @@ class CatchUp {
   // f + 1 seats, so an honest one, had none of the batches when they were last asked. What a faulty seat
   // hands over meanwhile does not change that.
   bool is_turned_away() const { return batches_.is_turned_away(); }
+  bool is_owed_batches() const { return batches_.is_owed_the_front(); }
 
   Time poll();
 

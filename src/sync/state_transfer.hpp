@@ -27,6 +27,7 @@ class StateTransfer {
   bool is_stalled() const;
   // Some piece has come damaged, or none has come at all: an older checkpoint may be in better shape.
   bool looks_hopeless() const { return met_damage_ || fetched_ == 0 || !has_manifest_; }
+  bool has_met_damage() const { return met_damage_; }
   bool is_complete() const { return has_manifest_ && fetched_ == pieces_.size(); }
   // Null until it has come.
   const Snapshot* pages_of(std::size_t piece) const;

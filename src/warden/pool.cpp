@@ -1,5 +1,7 @@
 #include "warden/pool.hpp"
 
+#include "protocol/clock_refusal.hpp"
+#include "protocol/flood_source.hpp"
 #include "warden/window.hpp"
 
 namespace keelhold {
@@ -25,6 +27,10 @@ constexpr Duration crash_memory = 1h;
 
 // A new list of images, to all of a seat's hosts.
 constexpr Duration time_to_hand_out = 10s;
+
+Duration clock_lead(const AgentReport& report, Time arrived) {
+  return std::max(report.host.clock, Time{}) - arrived;
+}
 
 bool is_starting(const ProcessReport& process) {
   return !process.granted || (!process.replica && !process.vault && !process.door);
@@ -73,6 +79,16 @@ decltype(ReplicaReport::flooded_from) flood_claimed_in(const AgentReport& report
   return {};
 }
 
+// Honest processes dial whatever a warden names, and a report does not say which address was refused.
+std::string describe_refusal(const std::vector<AddedHost>& added_hosts) {
+  std::string text;
+  for (const auto& [seat, addresses] : added_hosts)
+    text += fmt::format("{} {} (seat {})", text.empty() ? "" : ",", to_string(addresses.peers), seat);
+  if (text.empty()) return "a process tried to use an address that its role does not need";
+  return fmt::format(
+      "wardens have named replica hosts at{}. A process was refused one of those, or another address,", text);
+}
+
 bool may_hold_fork(HostId host, const AgentReport* report, const WardenState& state) {
   if (report != nullptr && (report->has_set_aside || std::ranges::any_of(report->bays, &BayReport::forked)))
     return true;
@@ -97,11 +113,16 @@ Pool::Pool(const Cluster& cluster, const WardenSettings& settings, const Signing
 void Pool::on_report(HostId host, AgentReport report) {
   if (host >= hosts_.size()) return;
   overtake_serials(host, report);
-  const Host& last = hosts_[host];
-  const bool has_same_list =
-      last.report && last.report->host.image_list_version == report.host.image_list_version;
-  hosts_[host] = {std::move(report), runtime_.now(), runtime_.now(),
-                  has_same_list ? last.list_since : runtime_.now()};
+  note_starts(host, report);
+  const Time now = runtime_.now();
+  Host& known = hosts_[host];
+  if (!known.report || known.report->host.image_list_version != report.host.image_list_version)
+    known.list_since = now;
+  known.has_refused_for_clock = clock_lead(report, now) < -ClockCheck::tolerance &&
+                                (known.has_refused_for_clock ||
+                                 std::ranges::count(report.bays, clock_refusal, &BayReport::trouble) > 0);
+  known.report = std::move(report);
+  known.heard = known.reported = now;
   count_crashes(host);
   for (ReplicaDisk& replica : state_.replicas) {
     const BayReport* said = replica.disk.leased ? bay(replica.disk.place) : nullptr;
@@ -132,6 +153,25 @@ void Pool::overtake_serials(HostId host, const AgentReport& report) {
         wipe->journal = DiskJournal::unchecked;
     });
   }
+}
+
+// Another host then takes the turn, and the bay is wiped, so nothing else would show the failure.
+void Pool::note_starts(HostId host, const AgentReport& report) {
+  std::string& failure = hosts_[host].start_failure;
+  const bool has_restarted =
+      std::ranges::all_of(report.bays, [](const BayReport& one) { return one.serial == 0; });
+  if (has_restarted) failure.clear();
+  if (this->report(host) == nullptr) return;
+  WardenState::for_each_disk(state_, [&](const Disk& disk) {
+    if (disk.place.host != host || !disk.is_ordered_to<Start>()) return;
+    const auto is_done = [&](const BayReport& one) {
+      return one.bay == disk.place.bay && one.serial == disk.order.serial && !one.busy;
+    };
+    const auto done = std::ranges::find_if(report.bays, is_done);
+    if (done == report.bays.end() || std::ranges::any_of(this->report(host)->bays, is_done)) return;
+    const bool has_own_alarm = done->crashed || done->forked || !report.store.trouble.empty();
+    failure = done->process || has_own_alarm ? "" : done->trouble;
+  });
 }
 
 void Pool::count_crashes(HostId host) {
@@ -464,20 +504,25 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
     const std::string& name = settings_.hosts[host].name;
     if (const std::string& trouble = said->witness.trouble; !trouble.empty())
       alarms.push_back({"witness_down", fmt::format("the witness on {} does not serve: {}", name, trouble)});
+    if (const std::string& failure = hosts_[host].start_failure; !failure.empty())
+      alarms.push_back(
+          {"start_failing", fmt::format("{} could not start its last process: {}", name, failure)});
     if (said->host.flooded_from) {
       add_flood_alarm(alarms, *said->host.flooded_from, name);
     } else if (const auto source = flood_claimed_in(*said)) {
       // A process that has been broken into can name any address, so that operators block it.
       alarms.push_back({"connection_flood",
                         fmt::format("a process on {} claims that {} floods it with connections: unconfirmed",
-                                    name, ip_to_string(*source))});
+                                    name, describe_flood_source(*source))});
     }
   }
   raise_for_hosts("host_silent", "the agent does not answer", [&](HostId host) { return is_silent(host); });
   for (HostId host = 0; host < static_cast<HostId>(hosts_.size()); ++host) {
     const std::optional<HostStatus> known = status(host);
     if (!known || !clocks_.confirms(runtime_.now())) continue;
-    if (std::chrono::abs(known->clock_ahead) <= ClockCheck::tolerance + report_delay_max) continue;
+    const Duration doubt =
+        known->clock_ahead > 0s || hosts_[host].has_refused_for_clock ? 0s : report_delay_max;
+    if (std::chrono::abs(known->clock_ahead) <= ClockCheck::tolerance + doubt) continue;
     alarms.push_back(
         {"clock_wrong", fmt::format("the clock of {} is {} the wardens'", settings_.hosts[host].name,
                                     describe_lead(known->clock_ahead))});
@@ -497,7 +542,7 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
                     [](HostId /*host*/, const AgentReport& report) { return report.host.open_network; });
   raise_for_reports("no_bbr", "the kernel refuses BBR, so a lossy link would carry little",
                     [](HostId /*host*/, const AgentReport& report) { return report.host.lacks_bbr; });
-  raise_for_reports("forbidden_address", "a process tried to use an address that its role does not need",
+  raise_for_reports("forbidden_address", describe_refusal(clocks_.added_hosts()).c_str(),
                     [](HostId /*host*/, const AgentReport& report) { return report.host.refused_address; });
   raise_for_reports("images_ignored", "the list of images that the host was given is not the one in force",
                     [](HostId /*host*/, const AgentReport& report) { return report.host.ignores_images; });
@@ -541,7 +586,7 @@ DiskStatus Pool::status(const Disk& disk) const {
 std::optional<HostStatus> Pool::status(HostId host) const {
   const Host& known = hosts_[host];
   if (is_silent(host) || !known.report) return {};
-  return HostStatus{known.report->host, std::max(known.report->host.clock, Time{}) - known.reported};
+  return HostStatus{known.report->host, clock_lead(*known.report, known.reported)};
 }
 
 DiskStatus saved_disk_status(const Disk& disk) {

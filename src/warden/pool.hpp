@@ -101,6 +101,8 @@ class Pool {
     Time heard;
     Time reported;
     Time list_since;  // from when it has reported its list of images
+    bool has_refused_for_clock = false;  // a lease, and has been behind ever since
+    std::string start_failure;           // unless a process has started there since
   };
 
   struct Sent {
@@ -110,6 +112,7 @@ class Pool {
   };
 
   void overtake_serials(HostId host, const AgentReport& report);
+  void note_starts(HostId host, const AgentReport& report);
   void count_crashes(HostId host);
   std::string counterpart_variant(const Disk& disk) const;
   bool is_silent(HostId host) const;

@@ -1,5 +1,6 @@
 #include "warden/replica_keeper.hpp"
 
+#include "protocol/slowest_answer.hpp"
 #include "warden/roll_call_alarm.hpp"
 
 namespace keelhold {
@@ -28,6 +29,15 @@ bool lacks_two_witnesses(const ReplicaReport& report, std::initializer_list<Witn
   return std::ranges::count_if(report.disk.witnesses, [&](const WitnessStatus& witness) {
            return std::ranges::count(lacking, witness.reach) > 0;
          }) >= 2;
+}
+
+// Too few seats answer the replica, or one answers so late that what it lacks may be on its way.
+bool awaits_peers(const Observations& seen, std::size_t faults) {
+  constexpr Duration prompt = 2s;
+  const auto is_slow = [&](const PeerObservation& peer) { return peer.round_trip > prompt; };
+  const auto is_heard = [&](const PeerObservation& peer) { return peer.silent_for < prompt; };
+  return std::ranges::any_of(seen.peers, is_slow) ||
+         std::cmp_less(std::ranges::count_if(seen.peers, is_heard), 2 * faults);
 }
 
 }  // namespace
@@ -469,7 +479,13 @@ void ReplicaKeeper::describe_witnesses(const DiskReport& disk, std::vector<Alarm
                       fmt::format("the replica cannot reach {} of its {} witnesses, though they run: on {}",
                                   names.size(), disk.witnesses.size(), fmt::join(names, ", "))});
   }
-  if (!disk.lacks_copies) return;
+  // It may only be slow, and the alarm above or the pool's names it.
+  const auto may_yet_answer = [&](const WitnessStatus& witness) {
+    const HostId host = witness.contact.host;
+    return witness.reach != WitnessReach::reached && host < settings_.hosts.size() &&
+           pool_.report(host) != nullptr;
+  };
+  if (!disk.lacks_copies || std::ranges::any_of(disk.witnesses, may_yet_answer)) return;
   const std::string step =
       disk.is_known_old
           ? "This disk is old, so run"
@@ -570,7 +586,9 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
         alarm("disk_damaged",
               fmt::format("{} of the replica's files are damaged or unreadable", disk.bad_files));
       describe_witnesses(disk, status.alarms);
-      if (disk.missing_block && has_stood_still()) {
+      const bool may_be_slow =
+          awaits_peers(report->observations, faults_) && now < test_read_asked_ + slowest_answer;
+      if (disk.missing_block && has_stood_still() && !may_be_slow) {
         alarm("batches_lost",
               fmt::format("the cluster has stopped: no replica that answers has all of block {}, or "
                           "can prove it. If that lasts with every seat up, wipe nothing, and put a true "

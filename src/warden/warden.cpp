@@ -153,6 +153,17 @@ struct Warden::Parts {
           {"warden_lists_differ",
            fmt::format("this seat's leases cannot say that seat {}'s warden is replaced", seat)});
     }
+    for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+      const PublicKey& named = watch.verifier().warden(seat).key;
+      for (Seat other = 0; other < seat; ++other) {
+        if (named == nobody || named != watch.verifier().warden(other).key) continue;
+        alarms.push_back(
+            {"warden_key_shared",
+             fmt::format("the wardens of seats {} and {} have one key, so neither seat has a vote: "
+                         "replace one of them",
+                         other, seat)});
+      }
+    }
     if (!watch.header() || runtime.now() < watch.advanced_at() + cluster_silence_limit) return;
     std::size_t waiting = 0;
     for (Seat seat = 0; seat < cluster.seats(); ++seat) {

@@ -3,10 +3,12 @@
 import shutil
 import subprocess
 import tomllib
+from contextlib import contextmanager
 
 import pytest
 
-from harness import PATIENCE_S, wait_until
+from harness import wait_until
+from harness.alarms import begins_and_ends
 from harness.console import Console
 from harness.known_bug import expect, known_bug
 from harness.programs import BUILD
@@ -34,26 +36,22 @@ def test_the_metrics_show_that_a_stores_disk_is_filling(move_to_tmpfs, new_clust
     assert min(told) < room.total / 10, f"the store has 5 MB left, and the metrics say {told}"
 
 
-def flood_is_named(cluster, seat, port_offset):
-    """Floods the port that is so far from the agent's, on the seat's first host."""
+@contextmanager
+def flood(cluster, seat, port_offset):
+    """Of the port that is so far from the agent's, on the seat's first host."""
     settings = tomllib.loads((cluster.dir / "wardens" / f"seat{seat}" / "warden.toml").read_text())
     ip, port = settings["host"][0]["agent"].split(":")
-    command = [BUILD / "bin" / "keelhold-flood", "15", "2000", "silent", f"{ip}:{int(port) + port_offset}"]
-    alarms = set()
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as flood:
-
-        def has_ended():
-            alarms.update(alarm["name"] for alarm in cluster.seat(seat)["alarms"])
-            return flood.poll() is not None
-
-        wait_until("the flood ends", has_ended, interval_s=1)
-        assert int(flood.communicate(timeout=PATIENCE_S)[0]) > 500
-    return "connection_flood" in alarms
+    target = f"{ip}:{int(port) + port_offset}"
+    with subprocess.Popen([BUILD / "bin" / "keelhold-flood", "15", "2000", "silent", target]) as flooder:
+        try:
+            yield
+        finally:
+            flooder.kill()
 
 
-@known_bug("R743")
 @pytest.mark.usefixtures("network")
-def test_a_flood_of_a_witness_is_named(new_cluster):
+@pytest.mark.parametrize("port_offset", [0, -1], ids=["agent", "witness"])
+def test_a_flood_of_a_host_is_named(new_cluster, port_offset):
     cluster = new_cluster()
-    assert flood_is_named(cluster, seat=0, port_offset=0), "the same flood of an agent"
-    expect(flood_is_named(cluster, seat=1, port_offset=-1), "no alarm names the flood")
+    with begins_and_ends("connection_flood", cluster, 1, flood(cluster, 1, port_offset)) as detail:
+        assert "127.66.0.1 floods seat1-replica0" in detail

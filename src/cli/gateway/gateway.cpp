@@ -63,7 +63,7 @@ Expected<> run_until_stopped(ClientLoop& client, Gateway& gateway, HeldSignals& 
   std::optional<IpAddress> flooder;
   while (!client.run_until(gateway, [&] { return is_stopped; }, client.now() + clock_check_interval)) {
     if (const auto before = std::exchange(flooder, flood_source(client.now())); flooder && !before)
-      client.loop().warn("{} floods this gateway with connections", ip_to_string(*flooder));
+      client.loop().warn("{} floods this gateway with connections", describe_flood_source(*flooder));
     if (certificate) certificate->check();
     if (started) KEELHOLD_TRY(*started);
     KEELHOLD_TRY(check_not_set_back(client.now()));

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "net/floods.hpp"
 #include "net/link.hpp"
 #include "net/pipe_channel.hpp"
 #include "os/clock.hpp"
@@ -144,7 +145,7 @@ Expected<> run_witness(const WitnessConfig& config) {
   KEELHOLD_TRY(listener);
   (*listener)->log_failures_to(loop);
 
-  ControlChannel<std::monostate, WitnessReport> agent(
+  ControlChannel<std::monostate, FromWitnessProcess> agent(
       loop, Descriptor(STDIN_FILENO), Descriptor(STDOUT_FILENO), [](std::monostate /*nothing*/) {},
       [&](const Error& /*reason*/) { loop.exit(0, "exiting: its agent is gone"); });
   take_short_turns();
@@ -160,7 +161,7 @@ Expected<> run_witness(const WitnessConfig& config) {
       if (const auto clock = check_not_set_back(loop.now()); !clock) loop.halt(clock.error());
       check_directory();
       (*witness)->check_files();
-      agent.send((*witness)->report());
+      agent.send({(*witness)->report(), flood_source(loop.now())});
       next_report = loop.now() + report_beat;
     }
     return std::min(wake, next_report);

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "protocol/genesis.hpp"
+#include "protocol/witness_messages.hpp"
 
 namespace keelhold {
 
@@ -12,6 +13,12 @@ struct WitnessConfig {
   Address listen;
   std::filesystem::path genesis;
   std::filesystem::path home;  // the host's, with its key
+};
+
+// To its agent, which is the same program.
+struct FromWitnessProcess {
+  WitnessReport report;
+  std::optional<IpAddress> flooded_from;
 };
 
 // Where a host's witness keeps its copies.

@@ -97,6 +97,9 @@ TEST(Floods, AreNamedFromTwoHundredDisplacedConnectionsInASecond) {
   for (int count = 1; count < 200; ++count) note_displaced_connection(hostile_ip, now += 4ms);
   EXPECT_EQ(flood_source(now), std::nullopt);
   note_displaced_connection(honest_ip, now);
+  EXPECT_EQ(flood_source(now), std::nullopt);
+  note_displaced_connection(hostile_ip, now);
+  note_displaced_connection(honest_ip, now);
   EXPECT_EQ(flood_source(now), hostile_ip);
   EXPECT_EQ(flood_source(now + 10s), std::nullopt);
 }

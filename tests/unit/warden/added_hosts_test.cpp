@@ -18,6 +18,17 @@ std::vector<AddedHost> told_to_the_next_replica(SeatRig& rig) {
   return rig.replica_grants.back().added_hosts;
 }
 
+TEST(AddedReplicaHosts, TheAlarmAboutARefusedAddressSaysWhichWardenHasNamedOne) {
+  SeatRig rig;
+  rig.other_added_hosts[2] = {new_address(1)};
+  rig.hosts[0]->refused_address = true;
+  rig.run_for(7s);
+  const std::vector<Alarm> alarms = rig.warden->status().alarms;
+  const auto alarm = std::ranges::find(alarms, "forbidden_address", &Alarm::name);
+  ASSERT_NE(alarm, alarms.end());
+  EXPECT_NE(alarm->detail.find("10.99.99.1:7401 (seat 2)"), std::string::npos) << alarm->detail;
+}
+
 TEST(AddedReplicaHosts, AProcessIsToldOfThoseOfEverySeat) {
   SeatRig rig([](WardenSettings& settings) { settings.hosts[2].addresses = new_address(0); });
   rig.other_added_hosts[3] = {new_address(3)};

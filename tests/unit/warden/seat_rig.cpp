@@ -45,6 +45,7 @@ bool RigHost::is_empty(Bay bay) {
 Expected<Digest> RigHost::start(Bay bay, const Start& order) {
   EXPECT_FALSE(processes.contains(bay)) << "two processes on one disk";
   EXPECT_FALSE(disks[bay].has_fork_notice) << "a disk with a fork notice is used again";
+  if (starts_fail) return failure("the linker fails");
   const PublicKey key = fakes::test_key("process", runtime_->random()).public_key();
   if (store_report()) disks[bay].grant.reset();  // no vault leaves anything there
   processes[bay] = {key, order.variant};
@@ -102,6 +103,7 @@ void RigHost::save_record(const WardenRecord& record) {
 void RigHost::report_to_warden(const AgentReport& report) {
   AgentReport sent = report;
   sent.host.image_list_version = image_list_version;
+  sent.host.refused_address = refused_address;
   sent.host.lacks_bbr = lacks_bbr;
   if (rig_.tamper_bay) std::ranges::for_each(sent.bays, rig_.tamper_bay);
   rig_.to_warden([this, sent] { rig_.warden->on_agent_report(id_, sent); });

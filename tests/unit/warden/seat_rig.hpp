@@ -76,7 +76,9 @@ class RigHost final : public Machine {
   u32 callers_per_door = 0;
   u64 image_list_version = 0;
   bool lacks_bbr = false;
+  bool refused_address = false;
   bool wipes_fail = false;
+  bool starts_fail = false;
   bool vaults_crash = false;
   bool looks_fail = false;
   std::optional<Disk> aside;  // the first
