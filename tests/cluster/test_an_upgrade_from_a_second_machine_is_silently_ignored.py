@@ -1,9 +1,11 @@
 """W17: an upgrade that is proposed on another machine than the last one takes effect, or is refused."""
 
 import shutil
+from contextlib import contextmanager
 
 import pytest
 
+from harness.alarms import begins_and_ends
 from harness.images import copy_images
 from harness.machines import admin, join
 from harness.programs import BUILD, keelhold
@@ -53,5 +55,13 @@ def test_a_clash_that_the_cluster_could_not_be_asked_about_raises_an_alarm(clust
     wait_until("every host has the first upgrade",
                lambda: all(cluster.log(seat).count("image list 2 is in force") > 0 for seat in range(4)))
 
-    shutil.copytree(second / "images", cluster.dir / "images", dirs_exist_ok=True)
-    wait_until("every seat says so", lambda: all("images_ignored" in str(seat["alarms"]) for seat in cluster.seats()))
+    @contextmanager
+    def clash():
+        in_force = {file: file.read_bytes() for file in (cluster.dir / "images").glob("approv*")}
+        shutil.copytree(second / "images", cluster.dir / "images", dirs_exist_ok=True)
+        yield
+        for file, contents in in_force.items():
+            file.write_bytes(contents)
+
+    with begins_and_ends("images_ignored", cluster, 0, clash()):
+        wait_until("every seat says so", lambda: all("images_ignored" in str(seat["alarms"]) for seat in cluster.seats()))

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 import pytest
 
 from harness import PATIENCE_S, Shape, holds_for, paused, wait_until
+from harness.alarms import begins_and_ends
 from harness.attacker import Attacker
 from harness.console import Console, in_chromium
 
@@ -79,10 +80,10 @@ def watching(cluster, patience_s):
 def test_a_flooder_a_slow_disk_a_lossy_link_and_a_starved_replica_are_named(troubled_cluster):
     cluster = troubled_cluster(slow_disks=[1], sites=True, drill=True, doors=1, shape=Shape(gateways=40))
     with watching(cluster, PATIENCE_S) as operator:
-        with Attacker(cluster, "--institution", 2, "flood"):
+        with begins_and_ends("member_flooding", cluster, None, Attacker(cluster, "--institution", 2, "flood")):
             operator.sees("member_flooding", "member", 2)
         load = cluster.start_load()
-        with cluster.slow_syncs([1], 500), bad_uplink(cluster, 2, loss=0.03):
+        with cluster.slow_syncs([1], 500), begins_and_ends("link_lossy", cluster, 2, bad_uplink(cluster, 2, loss=0.03)):
             operator.sees("disk_slow", "seat", 1)
             wait_until("the lossy seat alone is named", lambda: named(cluster, {"link_lossy"}) == {("link_lossy", "seat", 2)})
             wait_until("the page says that payments wait", lambda: operator.page.text("#health").startswith("Slowed: "))

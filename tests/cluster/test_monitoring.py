@@ -1,5 +1,6 @@
 """Metrics, logs, alert rules and the runbook agree with each other and with a running cluster."""
 
+import itertools
 import json
 import re
 
@@ -41,6 +42,22 @@ def test_each_alert_for_members_fires_in_a_test_and_names_a_real_metric():
 def test_the_runbook_has_an_entry_for_every_alarm_and_alert():
     entries = re.findall(r"^### (\w+)\n.", (DOCS / "runbook.md").read_text(), re.MULTILINE)
     assert sorted(entries) == sorted(ALERTS | alarms_in_source())
+
+
+def test_every_alarm_has_a_test_in_which_it_begins_and_ends():
+    files = [file for pattern in ("*_test.cpp", "test_*.py") for file in (ROOT / "tests").rglob(pattern)]
+    tested = {name for file in files for name in re.findall(r'\bbegins_and_ends\(\s*"(\w+)"', file.read_text())}
+    assert tested == alarms_in_source()
+
+
+def test_every_alert_has_a_test_in_which_it_fires_and_later_does_not():
+    ended = set()
+    for test in yaml.safe_load((PROMETHEUS / "alerts_test.yml").read_text())["tests"]:
+        looks = sorted(test.get("promql_expr_test", []), key=lambda look: int(look["eval_time"].removesuffix("m")))
+        firing = [set(re.findall(r'alertname="(\w+)"', str(look["exp_samples"]))) for look in looks]
+        for earlier, later in itertools.pairwise(firing):
+            ended |= earlier - later
+    assert ended == ALERTS
 
 
 def test_the_rules_name_only_real_alarms():

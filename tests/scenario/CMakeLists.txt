@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(scenarios ${sources})
-target_link_libraries(scenarios PRIVATE keelhold_sim GTest::gmock_main)
+target_link_libraries(scenarios PRIVATE keelhold_sim keelhold_cluster GTest::gmock_main)
 keelhold_use_precompiled(scenarios simulator)
 keelhold_shards("" scenarios ${without_soak})
