@@ -179,6 +179,15 @@ TEST_F(ClusterAlarms, BatchesLost) {
   });
 }
 
+TEST_F(ClusterAlarms, SeatsAwaited) {
+  begin();
+  const auto restart_without_one_seat = [&] {
+    for (const auto& seat : world().seats) seat->cut_power();
+    for (const Seat seat : {0, 1, 3}) machines(seat).boot();
+  };
+  course().begins_and_ends("seats_awaited", restart_without_one_seat, [&] { machines(2).boot(); });
+}
+
 TEST_F(ClusterAlarms, WitnessDown) {
   begin();
   const auto cut_off = [&] {

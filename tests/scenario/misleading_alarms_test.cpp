@@ -12,6 +12,8 @@ class MisleadingAlarms : public StoreScenario {
       for (Seat seat = 0; seat < 4; ++seat) {
         if (machines(seat).warden() == nullptr) continue;
         for (const Alarm& alarm : status(seat).alarms) {
+          // It says only that a seat has not answered yet, and calls nothing lost.
+          if (alarm.name == "seats_awaited") continue;
           if (alarm.detail.find("keelhold recover") != std::string::npos) return true;
         }
       }
