@@ -1,5 +1,6 @@
 // A client of `keelhold gateway`, as ../openapi.yaml describes it.
 
+import { checkOptions } from "./options.js";
 import type {
   AccountState, Balance, BatchOutcome, CaptureOutcome, Event, EventPage, Health, Hold, HoldOutcome, Id, Member, OpeningOutcome, Outcome,
   Payment, Return, ReturnOutcome, SettlementWindow, StatementLine, StateOutcome, Via, VoidOutcome,
@@ -59,6 +60,7 @@ export class Gateway {
 
   /** With several URLs, all of one member's gateways, a request that fails at one goes on at the next. */
   constructor(url: string | URL | (string | URL)[] = "http://127.0.0.1:8470", private readonly options: GatewayOptions = {}) {
+    checkOptions(options, ["token", "patienceMs", "attemptMs"]);
     this.urls = [url].flat().map(baseOf);
     if (this.urls.length === 0) throw new TypeError("Give the URL of at least one gateway.");
     if (!((options.attemptMs ?? ATTEMPT_MS) > 0)) throw new TypeError("attemptMs must be a positive number of milliseconds.");
@@ -106,10 +108,12 @@ export class Gateway {
   }
 
   /** Up to 1,000 payments or holds. They execute in order, and each has its own outcome, unless they are `atomic`. */
-  async batch<Sent extends Payment | Hold>(key: string, payments: Sent[], via?: Via & { atomic?: boolean }): Promise<BatchOutcome<Sent>[]> {
+  async batch<Sent extends Payment | Hold>(key: string, payments: Sent[], options: Via & { atomic?: boolean } = {}): Promise<BatchOutcome<Sent>[]> {
+    checkOptions(options, ["gateway", "atomic"]);
+    const via = "gateway" in options ? { gateway: options.gateway } : {};
     const { length } = payments;
     const fits: Fits = (body) => Array.isArray(body?.transfers) && body.transfers.length === length && body.transfers.every(isOutcome);
-    const result = await this.pay("/v1/batches", key, via, { transfers: payments, atomic: via?.atomic }, fits);
+    const result = await this.pay("/v1/batches", key, via, { transfers: payments, atomic: options.atomic }, fits);
     return Array.from({ length }, (_, index) => outcomeOf(result, result.reply?.body.transfers[index]));
   }
 
@@ -144,7 +148,9 @@ export class Gateway {
   }
 
   /** One page of your member's feed, oldest first. With `wait`, it waits up to that many seconds for an event. */
-  events({ after = "0", limit = 100, wait = 0 }: { after?: string | bigint; limit?: number; wait?: number } = {}): Promise<EventPage> {
+  async events(options: { after?: string | bigint; limit?: number; wait?: number } = {}): Promise<EventPage> {
+    checkOptions(options, ["after", "limit", "wait"]);
+    const { after = "0", limit = 100, wait = 0 } = options;
     const path = `/v1/events?after=${encodeURIComponent(String(after))}&limit=${limit}&wait=${wait}`;
     return this.read(path, has("next_after"), {}, 1000 * wait);
   }
@@ -264,7 +270,8 @@ function baseOf(url: string | URL): string {
 
 /** `{ gateway: undefined }` is refused: an order that has lost its number must not be paid again in the default book. */
 function gatewayHeader(via: Via = {}): Record<string, string> {
-  if (typeof via === "object" && Object.keys(via).every((name) => name === "atomic") && !("gateway" in via)) return {};
+  checkOptions(via, ["gateway"]);
+  if (!("gateway" in via)) return {};
   if (via.gateway === undefined || !Number.isInteger(via.gateway) || via.gateway < 0) {
     throw new TypeError("Name the book by a gateway's number, as in { gateway: 6000 }, or leave it out.");
   }

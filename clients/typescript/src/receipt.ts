@@ -5,6 +5,7 @@ import { verify } from "node:crypto";
 
 import { readOldEntry, readView } from "./entry.js";
 import type { Entry } from "./entry.js";
+import { checkOptions } from "./options.js";
 import { decode, fromHex, Malformed, readGenesis, readReceipt, readWardens, sha256, toDate, toHex } from "./wire.js";
 import type { Endorsement, Genesis, Receipt, Wardens } from "./wire.js";
 
@@ -59,6 +60,7 @@ export function verifyReceipt(
   text: string,
   options: { heldSince?: Date; wardenList?: Uint8Array } = {},
 ): Proof {
+  checkOptions(options, ["heldSince", "wardenList"]);
   const { genesis, known } = readTrusted(genesisFile, options.wardenList);
   const receipt = parse(text);
   const { header, endorsements } = receipt;

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import test from "node:test";
 
-import { Gateway, newKey } from "keelhold";
+import { Gateway, newKey, verifyReceipt } from "keelhold";
 
 import { against } from "./server.js";
 
@@ -74,6 +74,26 @@ test("without a key, or with a book that is no number, nothing is sent", async (
     }
   });
   assert.deepEqual(seen, []);
+});
+
+test("an option that would be passed over is refused, and nothing is sent", async (t) => {
+  const mistakes = [
+    () => new Gateway("http://bank", { book: 4 }),
+    () => new Gateway("http://bank", { gateway: 4 }),
+    () => new Gateway("http://bank", new URL("http://second")),
+    (gateway) => gateway.transfer("rent", payment, { gateway: 6, credit_member: 1 }),
+    (gateway) => gateway.transfer("rent", payment, { atomic: true }),
+    (gateway) => gateway.batch("fees", [payment], { gateway: 6, atomically: true }),
+    (gateway) => gateway.events({ next_after: "5-aa" }),
+    (gateway) => gateway.events("5-aa"),
+    (gateway) => gateway.events(5n),
+    () => verifyReceipt(new Uint8Array(), "", { warden_list: new Uint8Array() }),
+    () => verifyReceipt(new Uint8Array(), "", new Date()),
+  ];
+  for (const mistake of mistakes) {
+    const refused = (gateway) => assert.rejects(async () => mistake(gateway), { name: "TypeError", message: /Give an object with any of/ });
+    await t.test(String(mistake), async () => assert.deepEqual((await against([problem(422)], refused))[1], []));
+  }
 });
 
 test("with no book named, none is sent, and a batch may be atomic", async () => {
