@@ -108,7 +108,7 @@ Expected<std::optional<WindowStatement>> OperatorDesk::window(WindowNumber windo
     if (report->state != WindowState::open) {
       auto totals = read_totals(*report, answer->attested->header);
       KEELHOLD_TRY(totals);
-      return WindowStatement{report->state, std::move(*totals)};
+      return WindowStatement{report->state, std::move(*totals), report->first_entry + report->members};
     }
     members.insert(members.end(), report->totals.begin(), report->totals.end());
     if (members.size() >= report->members) return WindowStatement{WindowState::open, std::move(members)};

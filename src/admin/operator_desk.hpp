@@ -47,6 +47,7 @@ using OrderOutcome = std::variant<order_outcome::Unknown, order_outcome::NotDue,
 struct WindowStatement {
   WindowState state = WindowState::open;
   std::vector<MemberTotals> members;
+  std::optional<Position> closed_at;  // of its `window_closed` entry
 };
 
 // Sees operators' orders through. After a failure, or an unknown outcome, it is of no further use.

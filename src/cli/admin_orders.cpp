@@ -1,6 +1,7 @@
 #include "cli/admin_orders.hpp"
 
 #include "cli/admin_draft.hpp"
+#include "cli/admin_windows.hpp"
 #include "cli/options.hpp"
 #include "client/text_forms.hpp"
 #include "os/clock.hpp"
@@ -254,7 +255,22 @@ Action resume_member_command(CLI::App& command) {
 }
 
 Action settle_window_command(CLI::App& command) {
-  return order_action(command, describe_settlement);
+  const auto serial = add_serial(command, serial_help);
+  auto settle = std::make_shared<SettleWindow>();
+  describe_settlement(command, *settle);
+  auto closed_at = std::make_shared<std::optional<Position>>();
+  command
+      .add_option_function<Position>(
+          "--closed-at", [closed_at](Position position) { *closed_at = position; },
+          "The journal position of its closing. Needed if that came after a recovery which was not Complete")
+      ->transform(whole_number());
+  return motion_action(
+      command,
+      [serial, settle, closed_at, &command](const Cluster& cluster, const DraftOptions& options,
+                                            Output& output) -> Expected<Matter> {
+        KEELHOLD_TRY(check_window_is_meant(cluster, settle->window, *closed_at, options, output));
+        return draft_order(command, {*serial, *settle}, cluster, options, output);
+      });
 }
 
 Action set_time_command(CLI::App& command) {

@@ -1,6 +1,5 @@
 #include "cli/admin_windows.hpp"
 
-#include "cli/admin_submit.hpp"
 #include "cli/entry_words.hpp"
 #include "cli/options.hpp"
 #include "gateway/entry_json.hpp"
@@ -55,6 +54,10 @@ Expected<> show_window(OperatorDesk& desk, WindowNumber window, Output& output) 
     say_row(member.member, totals.paid_count, totals.paid.value(), totals.received_count,
             totals.received.value(), totals.net(), totals.funded.value(), totals.defunded.value());
   }
+  if (const auto closed_at = statement->closed_at) {
+    output.json["closed_at"] = std::to_string(*closed_at);
+    output.say("It was closed at journal position {}.", *closed_at);
+  }
   return {};
 }
 
@@ -71,6 +74,28 @@ Action window_action(CLI::App& command, Expected<> (*act)(OperatorDesk&, WindowN
 }
 
 }  // namespace
+
+Expected<> check_window_is_meant(const Cluster& cluster, WindowNumber window,
+                                 std::optional<Position> closed_at, const AdminOptions& options,
+                                 Output& output) {
+  const std::vector<Leap>& leaps = cluster.positions().leaps;
+  if (!closed_at && leaps.empty()) return {};
+  return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<> {
+    const auto answer = desk.window(window);
+    if (!answer) return report_unknown(answer.error(), output);
+    const std::optional<WindowStatement>& statement = *answer;
+    const std::optional<Position> actual = statement ? statement->closed_at : std::nullopt;
+    if (actual && (closed_at ? closed_at == actual : *actual < leaps.front().number)) return {};
+    note_outcome(Disposition::invalid, desk.read_at(), output);
+    if (!actual) return failure("the order was not sent: window {} is not closed", window);
+    return failure(
+        "the order was not sent: window {} {}. Compare the nets in `keelhold admin show-window` with those "
+        "that were paid, and have any difference paid. Then give --closed-at the position that it shows",
+        window,
+        closed_at ? fmt::format("was not closed at position {}", *closed_at)
+                  : "was closed after a recovery, which may have lost another window with that number");
+  });
+}
 
 Action close_window_command(CLI::App& command) {
   return window_action(command, close_window);

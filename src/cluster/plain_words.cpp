@@ -354,6 +354,8 @@ Lines describe(const Descent& descent, std::size_t seats) {
     add(lines,
         "  The recovery and void_ids entries at the end are its own, so that no lost position, account "
         "number or id is given out again.");
+  if (!renumbering.is_empty())
+    add(lines, "  The numbers of lost settlement windows ARE given out again. Before you pay or settle another, compare its nets with what was already paid.");
   if (intact.size() > f) {
     add(lines,
         "  If {} of the logs of seats {} are honest and were in use to the end, every saved transfer is "
