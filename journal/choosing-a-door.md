@@ -15,7 +15,7 @@ seats of seven had kept gateways waiting for 8 s, which nobody had traced.
 `tests/unit/client/door_attacks_test.cpp` plays each attack for 20 s of simulated time: fake doors, a block every 4 ms, 30 gateways at five payments a
 second, and every seat rebuilt once. The colluders are the f seats that one of the gateways likes best. **Each cell is one run with one seed.**
 The old code is that of e8ee0b9, and the new that of 991841a, which always kept f+1 doors ([we took that back](#two-connections-and-more-on-need)).
-To repeat it: `unit_client --gtest_filter='*DoorAttacks*' --gtest_also_run_disabled_tests`.
+To repeat it: `unit_client --gtest_filter='*DoorAttacks*'`.
 
 | The longest wait, ms | 4 seats, old | new | 7 seats, old | new | 13 seats, old | new |
 |---|---|---|---|---|---|---|

@@ -6,7 +6,9 @@ import shutil
 import pytest
 from keelhold import Gateway, Hold, Payment, ProblemError, verify_receipt
 
-from harness import PATIENCE_S, keelhold
+from harness import PATIENCE_S, Shape, keelhold
+from harness.machines import admin, make_key
+from harness.stores import lose_disks
 from test_kept_stores_are_used_again import SEGMENT, lose_every_replica, pay
 
 
@@ -29,16 +31,18 @@ def test_no_number_is_given_out_twice_and_every_view_has_the_same_positions(new_
         payer, payee = (Gateway(server.url, book=book, patience=PATIENCE_S) for book, server in enumerate(servers))
         opened = payee.open_accounts("open")
         hold = payer.hold("hold", Hold(0, opened.account, 5, timeout=600))
-        for old_hold, old_account in lost:
+        for old_hold, old_account, old_payment in lost:
             assert hold.id > old_hold.id and hold.position > old_hold.position
             assert payer.transfer(f"pay-{old_account}", Payment(0, old_account, 1)).reason == "invalid"
             assert payee.capture(f"capture-{old_account}", old_hold.position).reason == "no_open_hold"
             with pytest.raises(ProblemError):
                 payee.entry(old_hold.position)
+            with pytest.raises(ProblemError):
+                payee.return_payment(f"return-{old_account}", old_payment.position, 1, "MD06")
             assert "skipped" in keelhold(*fetch, old_hold.position, check=False).stderr
-        lost.append((hold, opened.account))
 
         paid = payee.capture("capture", hold.position)
+        lost.append((hold, opened.account, paid))
         returned = payee.return_payment("return", paid.position, 2, "MD06")
         assert [line.position for line in payee.statement(opened.account)] == [returned.position, paid.position]
         assert payee.events(limit=1000).events[-1].position == returned.position == payee.balance(opened.account).position - 1
@@ -55,3 +59,26 @@ def test_no_number_is_given_out_twice_and_every_view_has_the_same_positions(new_
         for server in servers:
             server.stop()
         cluster.down()
+
+
+@pytest.mark.soak
+def test_no_id_is_given_out_twice_if_the_backup_has_no_book(new_cluster):
+    cluster = new_cluster(shape=Shape(gateways=0), doors=0)
+    public_key = make_key(key := cluster.home / "key")
+
+    def first_id():
+        cluster.up()
+        admin("admit-gateway", "--dir", cluster.dir, "--gateway", 0, "--institution", 0, "--public-key", public_key)
+        paid = cluster.json("transfer", 0, 1, 5, "--gateway", 0, "--key", key, "--timeout", PATIENCE_S)
+        cluster.down()
+        return paid["id"]
+
+    admin("add-member", "--dir", cluster.dir, "--institution", 9)
+    cluster.down()
+    backup = shutil.copytree(cluster.dir, cluster.home / "backup", symlinks=True)
+    lost = first_id()
+    shutil.rmtree(cluster.dir)
+    backup.rename(cluster.dir)
+    lose_disks(cluster, 1, 2, 3)
+    cluster.run("recover", "--trust-seat", 0)
+    assert first_id() > lost

@@ -256,11 +256,8 @@ std::string name_of_run(const testing::TestParamInfo<DoorAttacks::ParamType>& ru
   return fmt::format("{}_{}", std::get<0>(run.param).name, std::get<1>(run.param));
 }
 
-// The most colluders make the hardest case. The others complete the table in journal/choosing-a-door.md.
 INSTANTIATE_TEST_SUITE_P(Each, DoorAttacks,
-                         testing::Combine(testing::ValuesIn(attacks()), testing::Values(13)), name_of_run);
-INSTANTIATE_TEST_SUITE_P(DISABLED_Each, DoorAttacks,
-                         testing::Combine(testing::ValuesIn(attacks()), testing::Values(4, 7)), name_of_run);
+                         testing::Combine(testing::ValuesIn(attacks()), testing::Values(4, 7, 13)), name_of_run);
 
 TEST(ThirteenSeats, ACalmGatewayKeepsTwoConnectionsAlsoThroughRebuilds) {
   Fleet fleet(13);

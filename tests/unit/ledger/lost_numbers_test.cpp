@@ -19,10 +19,16 @@ TEST(LostNumbers, NameNothingHoweverOftenOneBackupIsRestored) {
     const CallResult hold = test.call(0, PlaceHold{{0, 1, 7}, 60});
     const AccountId account = test.call(0, OpenOwnAccounts{1}).filled_in.at(0).credit;
 
-    for (const Position lost : holds)
+    for (const Position lost : holds) {
       EXPECT_EQ(test.call(1, CaptureHold{lost}).verdict, Verdict::no_open_hold);
+      EXPECT_EQ(test.call(1, VoidHold{lost}).verdict, Verdict::no_open_hold);
+    }
     for (const AccountId lost : accounts) {
       EXPECT_EQ(test.call(1, MakeTransfer{1, lost, 1}).verdict, Verdict::invalid);
+      EXPECT_EQ(test.call(0, PlaceHold{{lost, 0, 1}, 60}).verdict, Verdict::invalid);
+      const ReturnDetails claim{kept, 5, TestLedger::start, {'A', 'C', '0', '4'}};
+      EXPECT_EQ(test.call(1, ReturnPayment{1, lost, 1, {}, claim}).verdict, Verdict::invalid);
+      EXPECT_EQ(test.call(1, ReturnPayment{1, account, 1, {}, claim}).verdict, Verdict::ok);
       EXPECT_EQ(test.call(0, SetAccountState{lost, AccountState::closed}).verdict, Verdict::invalid);
       EXPECT_EQ(test.numbered(FundAccount{lost, 1}).verdict, Verdict::invalid);
       EXPECT_EQ(test.read(0, ReadBalance{lost}), ReadResult(DeclinedRead{}));

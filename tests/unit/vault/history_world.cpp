@@ -169,6 +169,7 @@ void HistoryWorld::expect_statement(Seat seat, AccountId account, u64 journal_si
 
 void HistoryWorld::expect_verdict(Seat seat, Position position, u64 journal_size) {
   const Entry& entry = entries[position].entry;
+  if (entry.type() == EntryType::recovery) return;  // it has no id
   FindVerdict question = entries[position].question(1, journal_size);
   if (entry.type() == EntryType::void_ids) question.id += entry.amount - 1;
   const auto found = ask<Entries>(seat, question).entries;
@@ -181,11 +182,14 @@ void HistoryWorld::expect_journal(Seat seat) {
   for (const Written& entry : entries)
     expected.insert(expected.end(), entry.bytes.begin(), entry.bytes.end());
   Bytes read;
-  while (read.size() < expected.size()) {
+  for (u64 next = 0; next < entries.size();) {
     const auto count = static_cast<u32>(scheduler.random().between(1, segment_entries));
-    const auto run = ask<JournalRun>(seat, ReadJournal{1, read.size() / entry_bytes, count});
+    const auto run = ask<JournalRun>(seat, ReadJournal{1, next, count});
     ASSERT_FALSE(run.entries.empty());
-    ASSERT_LE(run.entries.size(), count * entry_bytes);
+    const u64 end = next + count;
+    for (const ByteView entry : split_entries(run.entries))
+      ASSERT_EQ(entry.size(), entries.at(next++).bytes.size());
+    ASSERT_LE(next, end);
     read.insert(read.end(), run.entries.begin(), run.entries.end());
   }
   EXPECT_TRUE(read == expected);
