@@ -7,7 +7,7 @@
 **Cause.** A recovery that was not Complete made each book's ids leap. The next account number and the next position stayed where the surviving journal ended, because each was also an index: into the table of accounts, and into the journal's Merkle tree.
 
 **Fix.** A number is no longer its index. A `recovery` entry makes positions, account numbers and ids leap by one rule, to a mark that follows from [the recovery's date](w647-a-second-restore-repeats-ids.md). Tables, segments and proofs stay dense, and a short list of leaps turns one into the other.
-The ledger names holds and originals by position, so it declines a lost number itself, whatever the client or the key. The genesis file lists the leaps of positions, so that a receipt shows the same position offline. A file without leaps keeps its bytes and its id.
+The ledger itself declines a lost hold or account, whatever the client or the key. A return's original is checked by the HTTP gateway and the commands, as ever. The genesis file lists the leaps of positions, so that a receipt shows the same position offline. A file without leaps keeps its bytes and its id.
 The gateways' [guard for old keys](w673-a-retry-after-a-recovery-pays-a-stranger.md) is deleted.
 
 | Rejected | Why |
@@ -20,6 +20,6 @@ The gateways' [guard for old keys](w673-a-retry-after-a-recovery-pays-a-stranger
 **Cost.** After such a recovery, positions have 16 digits and are no count of entries. A verifier of its own must read one more field of the genesis file. A request that names a lost number is declined, which uses its key up.
 
 **What remains.** The NOT proved entries come before the leap. They must, since their gateways may have been told those very numbers, and [no disk shows](w648-what-no-disk-can-tell-recover.md) whether a rival block had them instead.
-The stops that `recover` carries out come before it too, but no request can name their positions. Numbers of windows, serials and feeds go on from the surviving end. No member's payment names them, and a feed's cursor has a hash.
+The stops that `recover` carries out come before it too, but no request can name their positions. Numbers of windows, serials and feeds go on from the surviving end. No member's payment names them, and a feed's cursor has a hash. A settlement does name its window: see [W1030](w1030-a-lost-windows-number-is-given-out-again.md).
 
 **Tests.** `LostNumbers.*`, `Numberings.*`, `test_a_lost_account_number_is_not_given_to_another_member` and `test_one_backup_restored_again.py`. Mutants `recovery-reuses-accounts` and `recovery-reuses-positions`.
