@@ -2,6 +2,7 @@
 
 import csv
 import shutil
+from unittest.mock import ANY
 
 from harness import Shape, check_records
 from harness.machines import admin, make_key
@@ -106,7 +107,8 @@ def check_caps_and_windows(house):
     was_open = house.window(1)
     assert [house.clerk("close-window", "--window", number) for number in (2, 1, 1)] == ["too_early", "ok", "already"]
     assert house.pay(5, 6, 2) == "exceeds_net_debit_cap"
-    assert was_open["state"] == "open" and house.window(1) == {"window": "1", "state": "closed", "members": was_open["members"]}
+    assert was_open["state"] == "open" and "closed_at" not in was_open
+    assert house.window(1) == {"window": "1", "state": "closed", "closed_at": ANY, "members": was_open["members"]}
     members = was_open["members"]
     assert [member["institution"] for member in members] == [*range(300), 4_000_000_000]
     assert sum(int(member["net"]) for member in members) == 0 and (members[3]["funded"], members[4]["defunded"]) == (2, "1000")
