@@ -53,7 +53,9 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   void report(FromProcess report) { on_report_(std::move(report)); }
 
   void tell(const ToProcess& message) {
-    door_ ? door_->drain(std::get<Drain>(message)) : replica_->on_control(message);
+    // A door or vault that lies in its reports can be told what is meant for a replica.
+    if (const auto* drain = std::get_if<Drain>(&message); door_ && drain != nullptr) door_->drain(*drain);
+    if (replica_) replica_->on_control(message);
   }
 
   bool is_voting() const {

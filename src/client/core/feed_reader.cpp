@@ -67,6 +67,11 @@ std::optional<ReadReply<FeedEvents>> FeedReader::serve(Caller& caller) {
   if (!caller.last) caller.last = last_to_tell(caller);
   if (!caller.last) return std::nullopt;
   const SequenceNumber last = *caller.last;
+  // An empty page hands the cursor back, so a bare number needs its tag first.
+  if (last > 0 && last == caller.after.sequence && !caller.after.tag) {
+    if (!fetch(last, last)) return std::nullopt;
+    caller.after = collect({last - 1}, last).next;
+  }
   const bool has_all = fetch(caller.after.sequence + 1, last);
   if (last - caller.after.sequence == caller.limit) {
     fetch(last + 1, std::min(length_, last + pages_ahead * caller.limit));
@@ -75,16 +80,14 @@ std::optional<ReadReply<FeedEvents>> FeedReader::serve(Caller& caller) {
   return collect(caller.after, last);
 }
 
-// Nothing until that is known. A bare number at the feed's end gets its tag, since an empty page hands it
-// back.
-std::optional<bool> FeedReader::is_in_feed(Caller& caller) {
+// Nothing until that is known.
+std::optional<bool> FeedReader::is_in_feed(const Caller& caller) {
   const SequenceNumber sequence = caller.after.sequence;
   if (sequence > length_) return is_counted(caller) ? std::optional(false) : std::nullopt;
-  if (sequence == 0 || (!caller.after.tag && sequence < length_)) return !caller.after.tag;
+  if (!caller.after.tag) return true;
+  if (sequence == 0) return false;
   if (!fetch(sequence, sequence)) return std::nullopt;
-  const FeedCursor whole = collect({sequence - 1}, sequence).next;
-  if (!caller.after.tag) caller.after = whole;
-  return whole == caller.after;
+  return collect({sequence - 1}, sequence).next == caller.after;
 }
 
 // Nothing while the caller must go on waiting.

@@ -43,7 +43,7 @@ class FeedReader {
   };
 
   std::optional<ReadReply<FeedEvents>> serve(Caller& caller);
-  std::optional<bool> is_in_feed(Caller& caller);
+  std::optional<bool> is_in_feed(const Caller& caller);
   std::optional<SequenceNumber> last_to_tell(Caller& caller);
   bool is_counted(const Caller& caller);
   bool fetch(SequenceNumber first, SequenceNumber last);
