@@ -328,6 +328,8 @@ class Tracker {
     const std::string reach =
         trail_.state ? fmt::format("nothing beyond block {} can be checked", trail_.state->height())
                      : fmt::format("no {} seats have an intact checkpoint in common", cluster_.weak_quorum());
+    // Operators trust a seat that is named here, and would lose whatever it lacks.
+    std::erase_if(ahead, [&](Seat seat) { return remains_.reach.at(seat) < furthest; });
     trail_.dispute = fmt::format("{}, and seats {} claim up to block {}", reach, ahead, furthest);
   }
 
@@ -347,8 +349,8 @@ class Tracker {
   }
 
   // A seat has other disks than its seated replica's, which a stop may catch half written or half wiped.
-  // Their flaws hide nothing if the owner is certain to have been replaced, or if the seated replica's log and
-  // witnesses show all of the seat's votes.
+  // Their flaws hide nothing if the owner is certain to have been replaced, or if the seated replica's log
+  // and witnesses show all of the seat's votes.
   bool may_hide_votes(const Remains::DiskFlaw& found) const {
     if (!trail_.certain) return true;
     const Incarnation seated = trail_.certain->terms.roster[found.flaw.seat];
@@ -364,8 +366,8 @@ class Tracker {
     }
   }
 
-  // Any 2f + 1 true logs have every decided block, and the batches of every lock. So a witness that shows more
-  // refutes them, or lies, even if its own seat has no log left.
+  // Any 2f + 1 true logs have every decided block, and the batches of every lock. So a witness that shows
+  // more refutes them, or lies, even if its own seat has no log left.
   void hear_every_witness() {
     const StateMachine& state = *trail_.state;
     const auto lacks_batches = [&](const Lock& lock) {

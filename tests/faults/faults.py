@@ -412,6 +412,7 @@ class Run:
         self.followers, self.house = [], None
         self.ending = self.abandoned = self.over = False
         self.playing, self.careless, self.tls_at, self.token = True, None, {}, os.urandom(32).hex()
+        self.restarted = set()  # the seats in which a witness has stopped since the cluster was last whole
         self.unwell, self.excuses = set(), []  # the seats hit since the cluster was last whole; when those were more than f
         # The careless member needs two numbers for each institution. The last ones are left to `audit`.
         self.gateways = args.gateways + args.http + 3 * args.institutions * bool(args.careless)
@@ -592,6 +593,7 @@ class Run:
             if not (ailments := self.ailments(status, before)) and set(before) == set(renewed):
                 self.say(f"whole after {time.monotonic() - began:.1f} s")
                 self.unwell.clear()
+                self.restarted.clear()
                 for excuse in self.excuses:
                     excuse[1] = min(excuse[1], self.now_us())
                 self.longest_heal = max(self.longest_heal, 0 if renewed else time.monotonic() - began)
@@ -666,6 +668,7 @@ class Run:
 
     def take_down(self, units):
         """Freezes all before it kills any, so that none reacts to another's death."""
+        self.restarted |= {u.seat for u in units if u.kind in ("replica", "vault")}
         with self.lock:
             for unit in units:
                 unit.free_disk()
@@ -944,8 +947,8 @@ class Run:
         self.confirm_disks(due)
 
     def confirm_disks_beside_an_attacker(self):
-        """After a power cut, a hostile seat that ignores the roll call is as good as missing. Without one, no word is given."""
-        if args.hostile in ("persist", "roam"):
+        """A hostile seat that ignores the roll call is as good as missing. That excuses a wait only if at most f honest seats kept their marks."""
+        if args.hostile in ("persist", "roam") and len(self.restarted - set(self.hostile)) > self.f:
             self.confirm_disks(self.raising("seats_awaited") - set(self.hostile))
 
     def raising(self, name):
@@ -1032,6 +1035,7 @@ class Run:
         how = self.draw(deck, ["kill", "pause", "pause", "cut off", "deaf"])
         found = [p for u in units for p in u.family() if "\0witness\0" in read(f"/proc/{p.pid}/cmdline")]
         if how == "kill":
+            self.restarted |= {u.seat for u in units}
             for process in found:
                 process.signal(signal.SIGKILL)
         elif how == "pause":

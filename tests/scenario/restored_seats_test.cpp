@@ -2,6 +2,7 @@
 // hostile, and one true disk exists throughout.
 
 #include "scenario/scenario.hpp"
+#include "sim/disaster.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -85,6 +86,25 @@ TEST_F(RestoredSeats, OneFromBeforeItsHandoverIsRebuiltUnaided) {
   ASSERT_TRUE(eventually([&] { return machines(1).is_voting(); }));
   silence(2);
   EXPECT_TRUE(settles());
+}
+
+TEST_F(RestoredSeats, RecoverNamesOnlyTheSeatThatHasEverything) {
+  begin();
+  ASSERT_TRUE(settles());
+  back_up_seat(2);
+  machines(3).cut_power();
+  ASSERT_NO_FATAL_FAILURE(
+      order_blocks_through(report(1).executed + 10 * world().plan.shape.checkpoint_blocks));
+  back_up_seat(0);
+  ASSERT_NO_FATAL_FAILURE(
+      order_blocks_through(report(1).executed + 10 * world().plan.shape.checkpoint_blocks));
+  cut_all_power_and_restore();
+  const Wreck wreck{.disks = copy_disks(world(), stage().random()), .witnesses = copy_witnesses(world())};
+  std::vector<Entry> journal;
+  const auto refused = salvage_journal(
+      stage(), {.disks = wreck.survivors(), .opening_keys = stage().keys.gateway_keys()}, journal);
+  ASSERT_FALSE(refused);
+  EXPECT_NE(refused.error().message.find("seats {1} claim"), std::string::npos) << refused.error().message;
 }
 
 TEST_F(RestoredSeats, OneTrueDiskIsEnoughHoweverOldTheOthersAre) {

@@ -53,6 +53,8 @@ void AgreementWatch::note_restored(Seat seat, Incarnation incarnation) {
   const Voter voter{seat, incarnation};
   std::erase_if(committed_, [&](const auto& one) { return one.first.first == voter; });
   restored_.insert(voter);
+  // The seat's warden may forget the successors that it gave up, and use their numbers again.
+  std::erase_if(wiped_, [&](const Voter& one) { return one.first == seat && one.second > seated(seat); });
 }
 
 void AgreementWatch::note_wiped(Seat seat, Incarnation incarnation) {

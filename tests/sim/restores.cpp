@@ -79,12 +79,12 @@ void Restores::calm() {
   confirm_true_seats_later();
 }
 
-// A seat that came back from before its handover has no member to answer a roll call, so it is as good as
-// missing.
+// A restore may take away a seat's member, or its witnesses' copies. Nobody then answers a roll call there.
 void Restores::confirm_true_seats_later() {
   stage_.scheduler.after(operators_pause, [this] {
     confirm_true_seats_later();
-    if (std::ranges::all_of(world_.seats, [](const auto& seat) { return seat->incumbent().has_value(); }))
+    if (std::ranges::all_of(world_.seats,
+                            [](const auto& seat) { return seat->incumbent() && !seat->lacks_copies(); }))
       return;
     for (const auto& seat : world_.seats) {
       if (!old_.contains(seat->seat())) seat->confirm_disks_if_asked();

@@ -116,7 +116,8 @@ void await_renewal(World& world, Renewal& renewal, Duration limit) {
   }
 }
 
-// As the runbook says under seats_awaited. With every seat back and sound, nobody may need the word.
+// As the runbook says under seats_awaited. With every seat back and sound, or f + 1 sure, nobody may need the
+// word.
 void give_the_word_when_asked(World& world) {
   world.stage.scheduler.after(operators_look, [&world] {
     give_the_word_when_asked(world);
@@ -124,7 +125,13 @@ void give_the_word_when_asked(World& world) {
     const auto is_out = [&](const auto& seat) {
       return world.is_faulty(seat->seat()) || seat->lacks_copies();
     };
-    if (std::ranges::none_of(world.seats, is_out)) return;
+    const auto is_sure = [&](const auto& seat) {
+      return !is_out(seat) && seat->is_voting() &&
+             seat->incumbent().value().process()->replica()->report().disk.is_sure.value;
+    };
+    if (std::ranges::none_of(world.seats, is_out) ||
+        std::cmp_greater(std::ranges::count_if(world.seats, is_sure), world.stage.cluster().f()))
+      return;
     for (const auto& seat : world.seats) seat->confirm_disks_if_asked();
   });
 }
@@ -249,8 +256,13 @@ RunResult run_restores(u64 seed, Verbosity verbosity) {
     restores.recover();
   } else {
     expect(world, "a request is unanswered", step, serves);
+    // Agents from different snapshots may agree on no state. The runbook then has the warden replaced.
+    const auto votes_or_pages = [](const auto& seat) {
+      return seat->is_voting() ||
+             seat->has_alarm([](const Alarm& alarm) { return alarm.name == "state_unwitnessed"; });
+    };
     expect(world, "a seat does not vote again", rebuild_limit,
-           [&] { return std::ranges::all_of(world.seats, &SeatMachines::is_voting); });
+           [&] { return std::ranges::all_of(world.seats, votes_or_pages); });
     const auto checked = read_journal(stage, history_limit).and_then([&](const std::vector<Entry>& journal) {
       return check_record(world.plan.shape.opening, world.record, journal);
     });
