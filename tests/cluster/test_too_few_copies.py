@@ -49,6 +49,9 @@ def test_confirm_disks_ends_the_stall(cluster):
     cluster.kill_everything()
     replace_all_witnesses_but_one(cluster)
     with started_until_both_alarms_say("keelhold confirm-disks --seat", cluster) as starting:
+        wait_until("seat 2 waits for those two", lambda: any(alarm["name"] == "seats_awaited" for alarm in cluster.seat(2)["alarms"]))
+        cluster.run("confirm-disks", "--seat", 2)
+        wait_until("it votes", lambda: cluster.seat(2)["voting"])
         assert "seat 2" in cluster.run("confirm-disks", "--seat", 0, "--seat", 2, check=False).stderr
         cluster.run("confirm-disks", "--seat", 0, "--seat", 1)
         assert starting.wait(PATIENCE_S) == 0
