@@ -30,7 +30,7 @@ active [WITNESSES] proctype witness() {
   :: atomic { /* It restarts, perhaps from a snapshot. */
       if
       :: copies = copies & ~ME
-      :: skip
+      :: copies & ME
       fi;
 #ifndef BREAK_only_in_memory
       marks = marks & ~ME;
@@ -38,6 +38,7 @@ active [WITNESSES] proctype witness() {
       is_calm = false
     }
   :: d_step { /* It shows its copy. */
+      !(shown_marks & ME) || !knows_vote ->
 #ifdef BREAK_late_marks
       shown_marks = shown_marks | (HAS_READ -> 0 : marks & ME);
 #else
@@ -65,6 +66,7 @@ active [WITNESSES] proctype witness() {
 active proctype replica() {
   do
   :: d_step { /* It is killed. */
+      shown != 0 ->
       shown = 0; shown_marks = 0; stored = 0; knows_vote = false; is_sure = false;
       is_calm = SIZE(marks) >= WITNESSES - 1
     }
