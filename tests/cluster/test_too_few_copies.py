@@ -23,9 +23,12 @@ def bay_of(cluster, seat):
 @contextmanager
 def started_until_both_alarms_say(words, cluster):
     """Yields the `up`, which is still waiting for the cluster to serve."""
+    def says_so(alarm):
+        return alarm["name"] == "witness_down" and words in alarm["detail"]
+
     def both_say_so():
         seats = cluster.json("status", check=False).get("seats", [])
-        return [seat["seat"] for seat in seats if any(alarm["name"] == "witness_down" and words in alarm["detail"] for alarm in seat["alarms"])] == list(STRICKEN)
+        return [seat["seat"] for seat in seats if any(map(says_so, seat["alarms"]))] == list(STRICKEN)
 
     with subprocess.Popen([KEELHOLD, "up", "--dir", cluster.dir, "--detach"]) as starting:
         try:
