@@ -23,9 +23,12 @@ def bay_of(cluster, seat):
 @contextmanager
 def started_until_both_alarms_say(words, cluster):
     """Yields the `up`, which is still waiting for the cluster to serve."""
+    def says_so(alarm):
+        return alarm["name"] == "witness_down" and words in alarm["detail"]
+
     def both_say_so():
         seats = cluster.json("status", check=False).get("seats", [])
-        return [seat["seat"] for seat in seats if any(words in alarm["detail"] for alarm in seat["alarms"])] == list(STRICKEN)
+        return [seat["seat"] for seat in seats if any(map(says_so, seat["alarms"]))] == list(STRICKEN)
 
     with subprocess.Popen([KEELHOLD, "up", "--dir", cluster.dir, "--detach"]) as starting:
         try:
@@ -49,6 +52,9 @@ def test_confirm_disks_ends_the_stall(cluster):
     cluster.kill_everything()
     replace_all_witnesses_but_one(cluster)
     with started_until_both_alarms_say("keelhold confirm-disks --seat", cluster) as starting:
+        wait_until("seat 2 waits for those two", lambda: any(alarm["name"] == "seats_awaited" for alarm in cluster.seat(2)["alarms"]))
+        cluster.run("confirm-disks", "--seat", 2)
+        wait_until("it votes", lambda: cluster.seat(2)["voting"])
         assert "seat 2" in cluster.run("confirm-disks", "--seat", 0, "--seat", 2, check=False).stderr
         cluster.run("confirm-disks", "--seat", 0, "--seat", 1)
         assert starting.wait(PATIENCE_S) == 0
