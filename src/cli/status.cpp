@@ -238,9 +238,17 @@ std::string next_step(const Json& seat) {
                      text_of(rebuild["reason"]));
 }
 
+bool takes_no_history(const Json& seat) {
+  return std::ranges::any_of(seat["alarms"], [](const Json& alarm) {
+    return alarm["name"] == "store_full" || alarm["name"] == "store_failing" || alarm["name"] == "vault_down";
+  });
+}
+
 std::string margin_of(const Json& cluster) {
   const int spare = cluster["spare_seats"];
   if (spare < 0) return "too few seats are known to vote for payments to settle";
+  if (3 * std::ranges::count_if(cluster["seats"], takes_no_history) >= std::ssize(cluster["seats"]))
+    return "too few stores take history: payments are refused, or will be once replicas can keep no more";
   return fmt::format("{} more seat{} can be lost before payments stop{}", spare, spare == 1 ? "" : "s",
                      cluster["spare_healthy_seats"] < 0 ? ", and they wait for a seat in trouble" : "");
 }
