@@ -30,6 +30,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Are the changed tests as strict as before?](changed-tests-since-format-2.md)
 - [Checking records from outside](checking-records.md)
 - [Fuzzers, sanitizers and a model that fit in every test run](deeper-checks.md)
+- [Were any fault tests made milder?](fault-tests-made-milder.md)
 - [Faults against clearing](faults-against-clearing.md)
 - [Faults against format 1](faults-against-format-1.md)
 - [Faults against format 2](faults-against-format-2.md)
@@ -46,6 +47,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [The simulator, and what it found](simulator.md)
 - [A simulated attacker who moves between seats](the-moving-attacker.md)
 - [Trying to break the witnesses](trying-to-break-the-witnesses.md)
+- [What one seat, one key or a stranger can still do](what-one-attacker-can-still-do.md)
 - [What the changes for speed silently took away](what-speed-took-away.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [Where a transfer's time goes](where-the-time-goes.md)

@@ -5,31 +5,27 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 <!-- scripts/index-journal writes all that follows. -->
 
 ## Open
-- [C737: Once the stores are full, a hostile door fills honest disks](c737-a-hostile-door-fills-honest-disks.md)
-- [C750: Long texts take a replica past its bound on memory](c750-long-texts-pass-a-replicas-memory-bound.md)
-- [C751: The drills' images are approved without a word](c751-drill-images-are-approved-without-a-word.md)
+- [C980: A hostile warden makes honest seats look broken into](c980-a-warden-raises-forbidden-address-elsewhere.md)
+- [C1045: Replicas that full stores have filled never come back](c1045-full-replicas-never-come-back.md)
 - [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
 - [G880: One dead witness stops a seat, if another has never had a copy](g880-a-witness-that-never-had-a-copy.md)
-- [G908: One member's new key hides other members' accounts](g908-a-new-key-hides-other-members-accounts.md)
+- [G940: A reboot during a rolling upgrade stops payments](g940-a-reboot-in-a-rolling-upgrade.md)
+- [G1019: After a power cut, one seat from an old snapshot stops the cluster](g1019-one-old-seat-after-a-power-cut.md)
+- [R85: A log file whose last frame is damaged is removed](r85-a-damaged-last-frame-is-removed.md)
 - [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
 - [R490: In some seeds the cluster stays stopped](r490-seeds-in-which-the-cluster-stays-stopped.md)
-- [R738: `KeelholdDiskFilling` does not see a store's disk](r738-no-alert-sees-a-stores-disk.md)
-- [R739: Slow disks raise `batches_lost`](r739-slow-disks-raise-batches-lost.md)
-- [R740: A clock that stops rebuilds is not named](r740-a-clock-that-stops-rebuilds-is-not-named.md)
 - [R741: After a restart, honest gateways are called a flood](r741-honest-gateways-are-called-a-flood.md)
-- [R743: A flood of a witness raises no alarm](r743-a-flooded-witness-raises-no-alarm.md)
 - [R912: A disk whose mark is in lost history is never wiped](r912-a-mark-in-lost-history.md)
+- [R995: `join` is silent about hosts that came later](r995-join-is-silent-about-later-hosts.md)
+- [R1020: A seat whose machines come from several snapshots stays out](r1020-snapshots-that-agree-on-no-state.md)
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
 - [S431: After a surge on a starved machine, leases end](s431-a-surge-on-a-starved-machine-ends-leases.md)
 - [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
 - [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
-- [W720: Two seats that come back from snapshots lose a confirmed transfer](w720-two-restored-seats-lose-a-transfer.md)
-- [W907: Intact chunks behind a hole are called lost](w907-chunks-behind-a-hole-are-misnumbered.md)
-- [W911: A restart forgets that a disk is old](w911-a-restart-forgets-that-a-disk-is-old.md)
-- [W914: An old copy of a store counts at once after an empty one](w914-an-old-copy-after-an-empty-store.md)
 - [W920: A young ledger's upgrade fills a mount point](w920-a-young-ledgers-upgrade-fills-a-mount-point.md)
+- [W1017: A restore under an earlier genesis file gives up what every store has](w1017-a-restore-under-the-earlier-genesis.md)
 
 ## Wrong answers and lost data
 - [W1: A key pays again after `outbox resume`](w1-a-key-pays-again-after-resume.md)
@@ -169,6 +165,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W707: An audit that resumes passes a store unread](w707-a-resumed-audit-passes-a-store-unread.md)
 - [W708: An upgrade fills no store on a vault host that was added](w708-an-added-vault-hosts-store-is-not-filled.md)
 - [W710: A witness confirms votes into its mount point](w710-a-witness-confirms-into-its-mount-point.md)
+- [W720: Two seats that come back from snapshots lose a confirmed transfer](w720-two-restored-seats-lose-a-transfer.md)
 - [W730: Intact segments are lost with their page](w730-intact-segments-are-lost-with-their-page.md)
 - [W731: A segment whose parts all survive does not heal](w731-a-segment-whose-parts-all-survive-does-not-heal.md)
 - [W732: One lost chunk hides its whole segment](w732-one-lost-chunk-hides-its-segment.md)
@@ -184,9 +181,23 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W865: After `recover --into`, a repeated `transfer` pays twice](w865-recover-into-forgets-untold-transfers.md)
 - [W866: The TypeScript client drops a field that is NaN, and pays](w866-typescript-drops-a-number-that-is-nan.md)
 - [W904: A clerk gets the receipt of another position](w904-a-clerk-gets-another-positions-receipt.md)
+- [W907: Intact chunks behind a hole are called lost](w907-chunks-behind-a-hole-are-misnumbered.md)
+- [W911: A restart forgets that a disk is old](w911-a-restart-forgets-that-a-disk-is-old.md)
+- [W914: An old copy of a store counts at once after an empty one](w914-an-old-copy-after-an-empty-store.md)
 - [W915: `pay-file` takes the first part of an amount that is cut twice](w915-an-amount-that-is-cut-twice.md)
 - [W923: Resumed audits skip the entries beyond a range](w923-resumed-audits-skip-entries-beyond-a-range.md)
 - [W924: An audit's state outlasts its export](w924-an-audits-state-outlasts-its-export.md)
+- [W950: `recover` names a seat to trust that is behind](w950-recover-names-a-seat-that-is-behind.md)
+- [W960: Junk hides the last good copy of a segment](w960-junk-hides-the-last-good-copy.md)
+- [W961: `store accept` covers a loss that comes later](w961-an-acceptance-covers-a-later-loss.md)
+- [W979: An incomplete audit exits with 0](w979-an-incomplete-audit-exits-with-0.md)
+- [W1010: `pay-file` skips a row between two ditto marks in a file with tabs](w1010-pay-file-skips-a-row-between-tabs.md)
+- [W1011: `pay-file` pays only the thousands of an amount in another format](w1011-a-cut-amount-of-another-format.md)
+- [W1012: An empty page hands back a cursor that a recovery can fool](w1012-a-cursor-without-its-hash.md)
+- [W1013: `pay-file` reports a paid row as unpaid](w1013-a-paid-row-is-reported-unpaid.md)
+- [W1014: An order with `--json` that is killed cannot be asked about](w1014-a-killed-order-with-json-funds-twice.md)
+- [W1030: Repeating a lost settlement clears debts that were never paid](w1030-a-lost-windows-number-is-given-out-again.md)
+- [W1031: The TypeScript client passes over options that it does not know](w1031-the-typescript-client-passes-over-options.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
@@ -218,8 +229,12 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [C361: New runs bring no checkpoint once the state has megabytes](c361-runs-bring-no-checkpoint.md)
 - [C622: A store that is mounted while its vault runs is writable in the sandbox](c622-a-late-mount-makes-a-store-writable.md)
 - [C681: A pause makes the network guard repeat a call, and the process halts](c681-a-paused-bind-is-made-twice.md)
+- [C737: Once the stores are full, a hostile door fills honest disks](c737-a-hostile-door-fills-honest-disks.md)
 - [C745: A watcher's key shuts the office out of a warden](c745-a-watchers-key-shuts-the-office-out.md)
 - [C746: Under a high threshold, no warden can be replaced](c746-no-warden-can-be-replaced-under-many-operators.md)
+- [C750: Long texts take a replica past its bound on memory](c750-long-texts-pass-a-replicas-memory-bound.md)
+- [C751: The drills' images are approved without a word](c751-drill-images-are-approved-without-a-word.md)
+- [C991: A revoked key keeps its member's room at a door](c991-a-revoked-key-keeps-its-members-room.md)
 
 ## Stalls by hostile seats
 - [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
@@ -262,6 +277,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S462: A door tells every member of a flooder's wait](s462-a-door-tells-all-of-a-flooders-wait.md)
 - [S881: After an overload, statements keep the vaults overloaded](s881-look-ups-collapse-after-an-overload.md)
 - [S883: Slow syncs and packet loss stopped release 0.1.0](s883-slow-disks-and-lossy-links-rerun.md)
+- [S990: Attested headers escape a warden's limit on checks](s990-headers-escape-a-wardens-limit-on-checks.md)
 
 ## Rebuilds that stop
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
@@ -313,7 +329,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R75: A recovery into another directory on one machine never serves](r75-a-recovery-into-another-directory-never-serves.md)
 - [R80: Junk on every vault host of a seat is never wiped](r80-junk-on-every-vault-host-stays.md)
 - [R81: Junk that leaves a seat's vaults just enough room to run is never wiped](r81-junk-beside-a-running-copy-stays.md)
-- [R85: A log file whose last frame is damaged is removed](r85-a-damaged-last-frame-is-removed.md)
 - [R86: Shards that are made faster than replicas are rebuilt get no links](r86-shards-outgrow-a-replicas-links.md)
 - [R177: Segments that vanish below their indexes are not looked for](r177-segments-vanish-below-their-indexes.md)
 - [R178: A quick repair or refill raises no alarm](r178-a-quick-repair-raises-no-alarm.md)
@@ -341,6 +356,10 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R721: One true disk is not enough if the others are far behind](r721-one-true-disk-far-ahead.md)
 - [R734: A scrub that lags skips segments in silence](r734-a-lagging-scrub-skips-segments.md)
 - [R736: A bay that is a file system of its own is never used, or never wiped](r736-lost-found-in-a-bay.md)
+- [R738: `KeelholdDiskFilling` does not see a store's disk](r738-no-alert-sees-a-stores-disk.md)
+- [R739: Slow disks raise `batches_lost`](r739-slow-disks-raise-batches-lost.md)
+- [R740: A clock that stops rebuilds is not named](r740-a-clock-that-stops-rebuilds-is-not-named.md)
+- [R743: A flood of a witness raises no alarm](r743-a-flooded-witness-raises-no-alarm.md)
 - [R780: After one failure, a door is rebuilt on its own host](r780-a-door-is-rebuilt-on-its-own-host.md)
 - [R802: A late host stops a restored warden, or sets it back again](r802-a-late-host-sets-a-restored-warden-back.md)
 - [R882: A new warden is given the founding keys of hosts that were replaced](r882-a-new-warden-has-founding-keys.md)
@@ -348,6 +367,12 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R903: A restored seat's doors are shut out](r903-a-restored-seats-doors-are-shut-out.md)
 - [R906: A bad sector in an old checkpoint stops `recover`](r906-a-bad-sector-stops-recover.md)
 - [R913: `history_lost` outlasts its repair](r913-history-lost-outlasts-its-repair.md)
+- [R975: Slow witnesses are said to have lost the votes](r975-slow-witnesses-are-said-to-have-lost-votes.md)
+- [R976: Two alarms about stores come and go](r976-store-alarms-come-and-go.md)
+- [R977: A host that can start nothing is not named](r977-a-host-that-starts-nothing-is-not-named.md)
+- [R978: A cut between two sites raises no alarm](r978-a-cut-link-raises-no-alarm.md)
+- [R997: Root's `join` and `deploy` shut the units out](r997-root-shuts-the-units-out.md)
+- [R1016: A host that ran on through its seat's restore ignores the warden](r1016-a-running-host-ignores-a-restored-warden.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
@@ -402,11 +427,16 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G868: `upgrade` cannot fill a bucket](g868-upgrade-cannot-fill-a-bucket.md)
 - [G902: Gateways that share a key evict each other](g902-gateways-that-share-a-key-evict-each-other.md)
 - [G905: A health check makes `recover` doubt a payment](g905-a-health-check-makes-recover-doubt.md)
+- [G908: One member's new key hides other members' accounts](g908-a-new-key-hides-other-members-accounts.md)
 - [G910: `confirm-disks` misses a new warden's inherited disk](g910-confirm-disks-misses-an-inherited-disk.md)
 - [G921: A damaged key file stops a gateway](g921-a-damaged-key-file-stops-a-gateway.md)
 - [G922: An audit never ends while accounts are opened](g922-an-audit-never-ends-while-accounts-are-opened.md)
 - [G925: A revocation ends a reader that has another gateway](g925-a-revocation-ends-a-reader-that-has-another-gateway.md)
 - [G926: Two lost spare hosts stop an upgraded cluster](g926-two-lost-spare-hosts-stop-an-upgraded-cluster.md)
+- [G962: While all stores are full, replicas stop finding entries that they hold](g962-full-stores-hide-entries.md)
+- [G996: `store accept` fails on a real deployment](g996-store-accept-fails-on-a-real-deployment.md)
+- [G1015: `pay-file --report` replaces a pipe](g1015-a-report-replaces-a-pipe.md)
+- [G1018: A list of images that comes without its programs stops the cluster](g1018-a-list-without-its-programs.md)
 
 ## Faults in tests and guides
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
@@ -424,3 +454,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T822: The simulator's checker does not take a stop order for a revocation](t822-a-stop-is-not-taken-for-a-revocation.md)
 - [T900: A count of a vault's links includes other seats' successors](t900-a-count-of-links-includes-successors.md)
 - [T909: The journal's mark foils the forger's drill](t909-the-mark-foils-the-forgers-drill.md)
+- [T992: `join` refuses the volume that the guide asks for](t992-join-refuses-a-mounted-witness-volume.md)
+- [T993: A home that was moved behind a link does not start](t993-a-home-behind-a-link-does-not-start.md)
+- [T994: Read-only directories are misjudged](t994-read-only-directories-are-misjudged.md)
+- [T998: The images of a backup are refused](t998-a-backups-images-are-refused.md)

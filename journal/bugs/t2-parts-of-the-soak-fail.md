@@ -8,6 +8,16 @@
 | Failed | `old_history`, `no_doors`, `test_a_far_and_lossy_network_lets_a_seat_be_rebuilt`, 16 mutants and 24 seeds |
 | Not part of that run | Every case at peak; the other cases of `test_faults.py`; the storms, attacks, floods, drills and all other files; the other mutants and their searches of seeds; seeds above 18,200; `--day`; `spec/check --deep`; GoogleTest's soak suites |
 
+At 155ac875, all 42 soak cases of GoogleTest passed, and `scripts/build-releases` built both releases. About 80 of the 270 tests of real processes then ran, three at a time on four cores that others also used, at a load of 150 to 300.
+These failed there, and have not been run on a quiet machine:
+
+| Test | Failure |
+|---|---|
+| `test_history_is_served_again_when_the_stores_hosts_come_back_late` | Wardens waited seven minutes for a host, not five. They do not count the time in which they get no processor |
+| `test_one_fault_after_another`, both sizes | All seats were never seen voting at once. At seven, the logs show rebuilds that were slow and overlapped |
+| Five cases of `test_f_hostile_seats_gain_nothing` at seven seats | In two the attacker found no replica in its 5 s, and in one `audit` timed out. The others were not read |
+| `test_keys_that_the_ledger_has_forgotten_outlast_a_key_file_that_never_reached_the_disk` | The key files were not merged in 180 s |
+
 The runs below are of format 1.
 
 ## An earlier run

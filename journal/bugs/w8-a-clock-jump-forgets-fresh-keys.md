@@ -13,3 +13,5 @@
 **Cost.** Keys are kept longer by the time that the gateway is down, and take 8 more bytes each.
 
 A key that really is older pays again, as the guide says. To refuse it, a gateway would have to remember every key for ever, or keys would have to carry their date.
+
+A UUIDv7 does carry one, but refusing an old one was rejected on paper. An invoice's id may be months old when it is first paid, and about one hash in 10,000 reads as a UUIDv7 of the past. Seeking back to its date would let one request read a whole book.

@@ -1,6 +1,7 @@
 // Whole seats come back from snapshots: each replica's disk together with its witnesses' copies. Nobody is
 // hostile, and one true disk exists throughout.
 
+#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/disaster.hpp"
 
@@ -85,6 +86,24 @@ TEST_F(RestoredSeats, OneFromBeforeItsHandoverIsRebuiltUnaided) {
   EXPECT_TRUE(is_answered_within(3s));
   ASSERT_TRUE(eventually([&] { return machines(1).is_voting(); }));
   silence(2);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(RestoredSeats, OneFromBeforeItsRebuildHoldsUpNobodyAfterAPowerCut) {
+  begin();
+  ASSERT_TRUE(settles());
+  back_up_seat(1);
+  rebuild(1);
+  ASSERT_TRUE(eventually([&] { return seated(1) > first_incarnation; }));
+  ASSERT_TRUE(settles());
+  cut_all_power_and_restore();
+  for (const auto& seat : world().seats) seat->boot();
+  pay();
+  {
+    const KnownBug known("G1019");
+    EXPECT_TRUE(is_answered_within(30s));
+  }
+  ASSERT_TRUE(waits_for_the_word({0, 2}));
   EXPECT_TRUE(settles());
 }
 
