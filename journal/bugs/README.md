@@ -24,6 +24,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
+- [W907: Intact chunks behind a hole are called lost](w907-chunks-behind-a-hole-are-misnumbered.md)
 - [W920: A young ledger's upgrade fills a mount point](w920-a-young-ledgers-upgrade-fills-a-mount-point.md)
 - [W1017: A restore under an earlier genesis file gives up what every store has](w1017-a-restore-under-the-earlier-genesis.md)
 
@@ -181,7 +182,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W865: After `recover --into`, a repeated `transfer` pays twice](w865-recover-into-forgets-untold-transfers.md)
 - [W866: The TypeScript client drops a field that is NaN, and pays](w866-typescript-drops-a-number-that-is-nan.md)
 - [W904: A clerk gets the receipt of another position](w904-a-clerk-gets-another-positions-receipt.md)
-- [W907: Intact chunks behind a hole are called lost](w907-chunks-behind-a-hole-are-misnumbered.md)
 - [W911: A restart forgets that a disk is old](w911-a-restart-forgets-that-a-disk-is-old.md)
 - [W914: An old copy of a store counts at once after an empty one](w914-an-old-copy-after-an-empty-store.md)
 - [W915: `pay-file` takes the first part of an amount that is cut twice](w915-an-amount-that-is-cut-twice.md)

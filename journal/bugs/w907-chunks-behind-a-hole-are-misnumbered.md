@@ -13,3 +13,5 @@
 **Cost.** While a chunk is lost everywhere, one try in eight reads its segment from every seat.
 
 **Tests.** `SurvivingDamage.ChunksBehindAHoleInTheirHeaderAreUsed` and `.MisnumberedChunksOfTwoSeatsAreUsedByVaultsAndByARecovery`.
+
+**Still open.** A model testing this fix left no copy with a header, and the segment was called lost, though every chunk was intact somewhere. By reading, `remnants_of_roots` derives the list of roots under the miscounted numbers, and chunks are placed by that list. That case has no test yet.

@@ -58,13 +58,15 @@ def test_segments_that_were_given_up_mislead_neither_audit_nor_recover(new_clust
     assert cluster.json(*examine)["stores_end"]["position"] == end and 70 + cluster.shape.gateways + 2 < stored
 
 
-@pytest.mark.parametrize("flags", [[], ["--keep-stores", "--trust-seat", 0]])
+@pytest.mark.parametrize("flags", [[], ["--keep-stores"]])
 def test_a_later_clusters_stores_are_not_restored_under_the_earlier_genesis(new_cluster, new_gateway, flags):
     cluster = new_cluster(segment_bits=6, doors=0)
     pay(cluster, new_gateway, "first", 70)
+    wait_until("seat 0 has a checkpoint", lambda: any(vault["has_checkpoint"] for vault in cluster.seat(0)["vaults"]))
     cluster.down()
     backup = shutil.copytree(cluster.dir, cluster.home / "backup", symlinks=True)
-    cluster.run("recover", *flags)
+    lose_every_replica(cluster)
+    cluster.run("recover", "--trust-seat", 0, *flags)
     cluster.up()
     pay(cluster, new_gateway, "second", 70)
     cluster.down()

@@ -10,7 +10,6 @@ import pytest
 from harness import wait_until
 from harness.alarms import begins_and_ends
 from harness.console import Console
-from harness.known_bug import expect, known_bug
 from harness.programs import BUILD
 from harness.stores import store_of
 
