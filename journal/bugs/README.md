@@ -373,6 +373,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R978: A cut between two sites raises no alarm](r978-a-cut-link-raises-no-alarm.md)
 - [R997: Root's `join` and `deploy` shut the units out](r997-root-shuts-the-units-out.md)
 - [R1016: A host that ran on through its seat's restore ignores the warden](r1016-a-running-host-ignores-a-restored-warden.md)
+- [R1021: A seat that starts late costs another a rebuild](r1021-a-late-seat-costs-another-a-rebuild.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)

@@ -185,7 +185,10 @@ void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
   has_tried_incumbent_ = has_tried_incumbent_ || report != nullptr;
   if (report != nullptr && report->disk.bad_files > 0) begin_rebuild("its disk is damaged");
   // A successor is sure from its start, and needs no change of view.
-  if (const RollCallReport* call = overdue_roll_call(report); call != nullptr && !call->names_a_seat())
+  constexpr Duration view_change_patience = 5s;
+  const RollCallReport* call = report != nullptr && report->disk.roll_call.value ? &*report->disk.roll_call.value : nullptr;
+  if (call == nullptr || call->names_a_seat()) roll_answered_ = now;
+  if (overdue_roll_call(report) != nullptr && now > roll_answered_ + view_change_patience)
     begin_rebuild("the others do not change view for its roll call");
   if (state_.awaits_first_vote && report != nullptr && report->phase == ReplicaPhase::voting) {
     state_.awaits_first_vote = false;

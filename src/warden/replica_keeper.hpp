@@ -67,6 +67,7 @@ class ReplicaKeeper : Keeper {
   std::optional<Time> incumbent_lost_;
   bool has_tried_incumbent_ = false;  // it has run, or been resumed, since this warden started
   Time abandoned_starting_;           // when an abandoned successor last was
+  Time roll_answered_;                // since when its roll call has lacked only a change of view
   std::optional<Height> must_reach_;  // attested when the successor was started, or first after that
 
   // How far the incumbent has come, while that is short of the attested header.

@@ -50,5 +50,19 @@ TEST_F(RestoredWardens, TakeNoSerialThatWouldEndTheirTerm) {
   EXPECT_LT(rig.replica_grants.back().lease.terms.number, incarnations_per_term);
 }
 
+TEST(LateSeats, CostAReplicaThatWaitedForThemNoRebuild) {
+  SeatRig rig;
+  RollCallReport call{.waited = 6s, .absent = {3}};
+  rig.tamper_report = [&](Incarnation /*replica*/, ReplicaReport& report) {
+    report.disk.roll_call.value = call;
+  };
+  rig.run_for(2s);
+  call.absent.clear();
+  rig.run_for(1s);
+  EXPECT_EQ(rig.replica_grants.size(), 1U);
+  rig.run_for(6s);
+  EXPECT_GT(rig.replica_grants.size(), 1U);
+}
+
 }  // namespace
 }  // namespace keelhold
