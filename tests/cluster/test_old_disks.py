@@ -125,7 +125,7 @@ def test_two_old_disks_lose_no_transfer(site, agents):
 
 
 def test_a_host_that_boots_late_with_the_true_votes_is_heeded(site):
-    """W110. Two whole seats are restored from a backup, but for one spare host each, which boots after their replicas vote on a false word."""
+    """W110. Two whole seats are restored, but for one spare host each, which boots after their replicas vote on a false word."""
     cluster = site.cluster
     third_vote = site.host_of_replica(3)
     site.power_off(site.machines(3))
