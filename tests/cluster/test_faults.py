@@ -1,4 +1,4 @@
-"""The runs of tests/faults/faults.py, which docs/promises.md describes. FAULTS_SEED=word draws other faults."""
+"""The runs of tests/faults, which docs/promises.md describes. FAULTS_SEED=word draws other faults."""
 
 import os
 import shlex
@@ -46,6 +46,18 @@ RUNS = {
     "peak_seven_hostile": f"--replicas 7 --hostile persist {PEAK}",
     "peak_power_cuts": f"--doors 0 --power-cuts {PEAK}",
 }
+DEATHS = "dead_machines,dead_machines,dead_spares"
+CHANGES = "unmount,unmount,read_only,move_away,lose_store,lose_records"
+OUTAGE = "--period 960 --seconds 420 --rate 200"
+DEPLOYED = {
+    "plain": "",
+    "dead_machines": f"--faults {DEATHS},kill,crash,cut --long 0",
+    "changing_files": f"--faults {CHANGES},kill,crash --hold 5 --long 0",
+    "smallest_plan_on_the_default_period": f"--faults {DEATHS},{CHANGES},kill,crash,cut --hosts 3,1,1 --period 960 --seconds 420 --long 0",
+    "vaults_away": f"--faults vaults_away,kill,crash {OUTAGE}",
+    "hosts_away": f"--faults hosts_away,kill,crash {OUTAGE}",
+    "parts_away": f"--faults parts_away,kill,crash {OUTAGE}",
+}
 
 
 def run(script, *arguments):
@@ -55,13 +67,18 @@ def run(script, *arguments):
     assert done.returncode == 0, done.stdout[:3000] + done.stderr[-3000:]
 
 
-def play(scratch, flags):
-    run("faults.py", "--out", scratch / "run", "--seed", os.environ.get("FAULTS_SEED", "1"), *shlex.split(flags))
+def play(scratch, flags, script="faults.py"):
+    run(script, "--out", scratch / "run", "--seed", os.environ.get("FAULTS_SEED", "1"), *shlex.split(flags))
 
 
 @pytest.mark.parametrize("name", RUNS)
 def test_no_promise_is_broken(scratch, name):
     play(scratch, RUNS[name])
+
+
+@pytest.mark.parametrize("name", DEPLOYED)
+def test_no_promise_is_broken_on_many_machines(scratch, name):
+    play(scratch, DEPLOYED[name], "deployed.py")
 
 
 def test_the_judges_pass_a_true_run_and_name_each_lie_planted_in_it(scratch):

@@ -28,6 +28,7 @@ class ClearingHouse:
     def __init__(self, run, seed, first_member, serve):
         self.run, self.chance = run, random.Random(f"{seed}/clearing")
         self.orders, self.windows, self.traders, self.followers = [], [], [], []
+        self.keys = []  # the files of the gateways that were admitted, by their numbers
         for index in range(TRADERS):
             member, book = first_member + index, run.gateways + index
             self.traders.append(trader := Trader(run, member, book, serve(book, self.admit(member, book))))
@@ -48,6 +49,7 @@ class ClearingHouse:
         key = json.loads(subprocess.check_output(["keelhold", "admin", "make-key", "--json", home / "key"]))["public_key"]
         self.insist("add-member", "--institution", member)
         self.insist("admit-gateway", "--gateway", book, "--institution", member, "--public-key", key)
+        self.keys.append(home / "key")
         return home
 
     def order(self, verb, *flags, timeout=5):

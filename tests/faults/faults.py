@@ -84,8 +84,7 @@ SURGE_S, SURGE_CLEARS_S = range(20, 30), 50  # --surge is the rate then; a wait 
 CLOCK_SLACK_US = 100_000  # between bench's clock and ours, for a judge that takes one record
 
 
-def arguments():
-    p = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def arguments(p):
     p.add_argument("--out", type=Path, required=True)
     p.add_argument("--seed", default="1")
     for name, value in dict(replicas=4, doors=1, period=20, accounts=2000, gateways=200, institutions=40, rate=500,
@@ -162,6 +161,9 @@ class Unit:
         self.held, self.killed, self.not_before = 0, False, 0
         self.home = self.image = self.stalled = None
         self.may_exit_until = 0
+
+    def beside_config(self, name):
+        return Path(self.command[-1]).with_name(name)
 
     def move_to_own_file_system(self, home):
         self.home, self.image = home, run.out / f"{self.name}.ext4"
@@ -456,9 +458,7 @@ class Run:
         if kind == "vault" and (shared := self.dir / "stores" / f"seat{seat}").exists():
             shared.rename(file.parent / "store")
 
-    def start(self):
-        self.out.mkdir(parents=True)
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-xc", "-o", self.out / "shim.so", "-"], input=SHIM, text=True, check=True)
+    def found(self):
         made = self.keelhold("up", "--detach", "--replicas", args.replicas, "--doors", args.doors, "--rebuild-period", f"{args.period}s",
                              "--accounts", args.accounts, "--gateways", self.gateways, "--institutions", args.institutions,
                              "--opening-balance", 500_000, "--segment-bits", args.segment_bits, *shlex.split(args.up),
@@ -468,12 +468,21 @@ class Run:
             sys.exit(made.stderr)
         self.settings(one_machine="false")  # so that `status` asks the wardens, and looks for no supervisor
         for file in sorted([*self.dir.glob("wardens/*/warden.toml"), *self.dir.glob("hosts/*/agent.toml")]):
-            seat, kind = re.match(r"seat(\d+)-?([a-z]*)", file.parent.name).groups()
-            self.units.append(Unit(file.parent.name, kind or "warden", int(seat), re.search(r'^listen = "([\d.]+)', read(file), re.M)[1],
-                                   ["keelhold", file.stem, "--config", str(file)], self.out / f"seat{seat}.log"))
+            unit = self.add_daemon(file)
             if args.power_cuts:
-                self.keep_store_at_home(file, int(seat), kind)
-                self.units[-1].move_to_own_file_system(file.parent)
+                self.keep_store_at_home(file, unit.seat, unit.kind)
+                unit.move_to_own_file_system(file.parent)
+
+    def add_daemon(self, file):
+        seat, kind = re.match(r"seat(\d+)-?([a-z]*)", file.parent.name).groups()
+        self.units.append(Unit(file.parent.name, kind or "warden", int(seat), re.search(r'^listen = "([\d.]+)', read(file), re.M)[1],
+                               ["keelhold", file.stem, "--config", str(file)], self.out / f"seat{seat}.log"))
+        return self.units[-1]
+
+    def start(self):
+        self.out.mkdir(parents=True)
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-xc", "-o", self.out / "shim.so", "-"], input=SHIM, text=True, check=True)
+        self.found()
         for i in range(args.http):
             self.add_gateways(number := args.gateways + i, port := 8470 + i)
             self.members += [Member(number, port, k) for k in range(args.members)] + [Retrier(number, port, "retries")] * bool(args.surge)
@@ -487,7 +496,7 @@ class Run:
             return False
         if args.clearing:
             self.house = ClearingHouse(self, args.seed, args.institutions, self.serve_new_member)
-        self.zero = int(time.time()) + (20 if args.gateways > 1000 else 4)
+        self.zero = int(time.time()) + 20  # time for bench to connect
         load = ["--rate", args.rate, "--seconds", args.seconds, "--gateways", args.gateways]
         load += ["--surge-rate", args.surge, "--surge-from", SURGE_S.start, "--surge-seconds", len(SURGE_S)] * bool(args.surge)
         self.trace = args.trace_command and subprocess.Popen(shlex.split(args.trace_command), stdout=subprocess.PIPE)
@@ -583,7 +592,7 @@ class Run:
         began, before = time.monotonic(), {}
         counts = ["rebuilds"] + ["vault_rebuilds"] * SHORT + ["door_rebuilds"] * (SHORT and args.doors > 0)
         while time.monotonic() < began + args.patience:
-            self.confirm_disks_beside_an_attacker()
+            self.confirm_disks_if_due()
             status = self.status()
             for seat in status.get("seats", []):
                 if seat["seat"] in renewed and seat.get("rebuilds") is not None:
@@ -808,7 +817,7 @@ class Run:
         if harm == "old":
             for disk in self.disks(units):
                 with suppress(OSError):
-                    shutil.copytree(disk, old / disk.relative_to(self.dir))
+                    shutil.copytree(disk, old / disk.relative_to(self.out))
             time.sleep(self.chance.choice([0.3, 2, 5, min(args.period, 30) + 3]))
         if "in use" not in harm:
             everything = self.chance.random() < 0.3
@@ -828,7 +837,7 @@ class Run:
                     else:
                         file.unlink()
         if old.exists():
-            shutil.copytree(old, self.dir, dirs_exist_ok=True)
+            shutil.copytree(old, self.out, dirs_exist_ok=True)
             shutil.rmtree(old)
         return f"{part}, {harm}"
 
@@ -875,7 +884,7 @@ class Run:
 
     def save(self, disks, name):
         for disk in disks:
-            shutil.rmtree(copy := self.out / name / disk.relative_to(self.dir), ignore_errors=True)
+            shutil.rmtree(copy := self.out / name / disk.relative_to(self.out), ignore_errors=True)
             with suppress(OSError):
                 shutil.copytree(disk, copy)
 
@@ -883,7 +892,7 @@ class Run:
         for disk in disks:
             for file in list(disk.iterdir()):
                 file.unlink()
-            shutil.copytree(self.out / name / disk.relative_to(self.dir), disk, dirs_exist_ok=True)
+            shutil.copytree(self.out / name / disk.relative_to(self.out), disk, dirs_exist_ok=True)
             subprocess.run(["sync", disk, *disk.iterdir()], check=True)
 
     def owners(self, disks):
@@ -927,7 +936,7 @@ class Run:
         while not any(row[0] > began and row[3] != "resend" for member in self.members for row in member.rows[-50:]):
             if unless and unless in self.alarms():
                 return False
-            self.confirm_disks_beside_an_attacker()
+            self.confirm_disks_if_due()
             if time.monotonic() > deadline:
                 (self.out / "stuck.json").write_text(json.dumps(self.status(), indent=1))
                 self.broke("stopped", f"nothing is answered for {args.patience} s; the alarms are {sorted(self.alarms())}")
@@ -946,7 +955,7 @@ class Run:
         self.silences.append((began, self.now_us()))
         self.confirm_disks(due)
 
-    def confirm_disks_beside_an_attacker(self):
+    def confirm_disks_if_due(self):
         """A hostile seat that ignores the roll call is as good as missing. That excuses a wait only if at most f honest seats kept their marks."""
         if args.hostile in ("persist", "roam") and len(self.restarted - set(self.hostile)) > self.f:
             self.confirm_disks(self.raising("seats_awaited") - set(self.hostile))
@@ -978,7 +987,7 @@ class Run:
             time.sleep(age := self.draw("age", [0.005, 0.03, 0.2, 1, 4]))
             self.take_down(self.hosts(self.seats))
             # A disk from before its first log, or of an earlier incarnation, counts as lost.
-            disks = [disk for disk in before if any((old := self.out / "old" / disk.relative_to(self.dir)).glob("log-*[0-9]"))
+            disks = [disk for disk in before if any((old := self.out / "old" / disk.relative_to(self.out)).glob("log-*[0-9]"))
                      and read(old / "lease") == read(disk / "lease") != ""]
             self.save(disks, "real")
             self.restore(disks, "old")
@@ -1070,7 +1079,7 @@ class Run:
         self.take_down(units := self.hosts(seats, "warden"))
         name = self.draw("warden's file", ["key", "state"])
         for unit in units:
-            with suppress(FileNotFoundError), (self.dir / "wardens" / unit.name / name).open("r+b") as file:
+            with suppress(FileNotFoundError), unit.beside_config(name).open("r+b") as file:
                 contents = file.read()
                 file.seek(place := self.chance.choice([place for place, byte in enumerate(contents) if byte] or [0]))
                 file.write(bytes([(contents or b"0")[place] ^ 1 << self.chance.randrange(8)]))
@@ -1078,7 +1087,7 @@ class Run:
 
     def old_warden(self, seats):
         units = self.hosts(seats, "warden")
-        old = {file: file.read_bytes() for unit in units for name in ("state",) if (file := self.dir / "wardens" / unit.name / name).exists()}
+        old = {file: file.read_bytes() for unit in units for name in ("state",) if (file := unit.beside_config(name)).exists()}
         self.rebuild(seats)
         time.sleep(6)
         self.take_down(units)
@@ -1094,7 +1103,7 @@ class Run:
 
     def leased_strangers(self, seats):
         """The same under leases, as a hostile door or vault has."""
-        return self.strangers(seats, [self.dir / "genesis", self.dir / "wardens" / f"seat{seats[0]}" / "key", str(seats[0])])
+        return self.strangers(seats, [self.dir / "genesis", self.hosts(seats[:1], "warden")[0].beside_config("key"), str(seats[0])])
 
     def headers(self, _):
         """An endless HTTP header at every port, and mangled requests at those for HTTP, without the token."""
@@ -1276,7 +1285,7 @@ class Run:
             self.broke("an honest seat voted twice", str(result["evidence"]))
         journal, record = self.out / "journal", self.out / "bench.record"
         if (audit := self.export(journal)).returncode:
-            self.broke("audit", audit.stderr[-400:])
+            self.broke("audit", f"{audit.returncode}: {audit.stderr[-400:] or audit.stdout[:400]}")
         if self.broken and args.linger:
             self.say("lingers")
             time.sleep(args.linger)
@@ -1338,7 +1347,9 @@ class Run:
         return result | {"http rows": len(rows), "http": sum((m.counts for m in self.members), collections.Counter())}
 
     def export(self, journal):
-        """`detailed` gets every entry, and `journal` the transfers of the first members."""
+        """`detailed` gets every entry, and `journal` the transfers of the first members. With the later members' keys, every balance is compared."""
+        with open(self.dir / "keys" / "gateways", "ab") as keys:
+            keys.writelines(file.read_bytes() for file in (self.house.keys if self.house else []))
         with ThreadPoolExecutor() as pool:
             audits = list(pool.map(lambda flags: self.keelhold("audit", "--export", *flags), [[self.out / "detailed", "--detailed"], [self.out / "transfers"]]))
         if not (worst := max(audits, key=lambda audit: abs(audit.returncode))).returncode:
@@ -1389,14 +1400,15 @@ class Run:
             time.sleep(0.2)
 
 
-if __name__ == "__main__":
-    args = arguments()
+def main(new_run, parser):
+    global args, SHORT, run
+    args = arguments(parser)
     SHORT = args.period <= 60  # otherwise rebuilds are ordered by hand, and no scheduled one hides a process that is stuck
     if "FAULTS_NAMESPACE" not in os.environ:
         os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], os.environ | {"FAULTS_NAMESPACE": "1"})
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    run, result = Run(), {}
+    run, result = new_run(), {}
     threading.excepthook = lambda failure: run.broke("the driver", "".join(traceback.format_exception(failure.exc_value))[-600:])
     try:
         if run.start():
@@ -1411,7 +1423,11 @@ if __name__ == "__main__":
         for unit in filter(lambda unit: unit.image, run.units):
             subprocess.run(["umount", "-l", unit.home])
             unit.image.unlink()
-        shutil.rmtree(run.dir)
+        shutil.rmtree(run.out / "cluster")
         for file in *run.out.glob("*.record"), run.out / "journal", run.out / "detailed":
             file.unlink()
     sys.exit(bool(run.broken))
+
+
+if __name__ == "__main__":
+    main(Run, argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter))
