@@ -239,7 +239,7 @@ class Episode:
 
     def cancel(self, machine, order):
         """True if the key is now spent on nothing."""
-        code, text = machine.ask("/v1/cancellations", order.key, {})
+        code, text = machine.ask("/v1/cancellations", order.key, {}, order.is_named)
         self.counts[f"cancellation {code}"] += 1
         if code not in (0, 200, 202, 409, 503):
             self.broke("http", f"cancelling key {order.key}: {code} {text[:300]}")
