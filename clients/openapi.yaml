@@ -130,7 +130,7 @@ paths:
       operationId: voidHold
       summary: Free the hold at that position, as the payee
       description: >
-        The payer is declined as `forbidden`, and must wait for the expiry. With no open hold of your member there, the reason is `no_open_hold`.
+        The payer is declined as `forbidden`. With no open hold of your member there, the reason is `no_open_hold`.
       parameters:
         - $ref: "#/components/parameters/Position"
         - $ref: "#/components/parameters/IdempotencyKey"

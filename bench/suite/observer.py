@@ -24,6 +24,7 @@ class Observer(threading.Thread):
         self.incumbents = {}  # (seat, incarnation): process
         self.rebuild_s = {}
         self.view_changes = Counter()
+        self.changes_before = {(seat["seat"], seat["incarnation"]): seat.get("view_changes", 0) for seat in cluster.seats()}
         self.alarms = set()
         self.oldest_s = 0
         self.process_counts = []
@@ -64,7 +65,7 @@ class Observer(threading.Thread):
         self.incumbents.setdefault(key, Process.of(seat["pid"]))
         if seat["last_rebuild_s"] is not None:
             self.rebuild_s[seat["seat"], seat["rebuilds"]] = seat["last_rebuild_s"]
-        self.view_changes[key] = max(self.view_changes[key], seat.get("view_changes", 0))
+        self.view_changes[key] = max(self.view_changes[key], seat.get("view_changes", 0) - self.changes_before.get(key, 0))
         self.alarms |= {alarm["name"] for alarm in seat["alarms"]}
         self.oldest_s = max([self.oldest_s, seat["age_s"]])
 
@@ -85,7 +86,7 @@ class Observer(threading.Thread):
         for kind, first, last in self.ticks.values():
             cores[kind] += (last - first) / os.sysconf("SC_CLK_TCK") / seconds
         old_processes, old_disks = self.leftovers(seats)
-        # Each incarnation counts from its own start.
+        # Each incarnation counts from its own start, or from the load's. The roll call at a founding changes the view once.
         view_changes = Counter()
         for (seat, _), count in self.view_changes.items():
             if seat not in self.script.hostile_seats:

@@ -12,7 +12,8 @@ struct CsvRow {
   std::size_t number = 1;  // as a spreadsheet counts them: empty ones too, and not the lines within a cell
   std::vector<std::string> cells;  // trimmed
   bool has_line_end = true;
-  std::vector<std::string> of_several_lines;  // the cells that had a line end, with any tabs at their ends
+  // If a cell has a line end: the cells of each line, as they would be without that cell's quotation marks.
+  std::vector<std::vector<std::string>> lines;
 };
 
 // Gives each row that has any text to `take`, in order. It stops at a misplaced quotation mark, since the

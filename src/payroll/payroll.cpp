@@ -109,10 +109,21 @@ void Payroll::match() {
   }
 }
 
+std::vector<CallOperation> Payroll::begin_closing() {
+  if (is_closed_) return {};
+  for (std::size_t index = 0; index < rows_.size(); ++index) {
+    if (rows_[index].status != RowStatus::unpaid) continue;
+    rows_[index].status = RowStatus::unknown;
+    batch_.push_back(index);
+  }
+  if (batch_.empty()) return {};
+  return {CancelKey{}};
+}
+
 std::vector<CallOperation> Payroll::begin_batch() {
   KEELHOLD_ASSERT(batch_.empty());
   std::vector<CallOperation> operations;
-  if (!strays_.empty()) return operations;
+  if (!strays_.empty()) return begin_closing();
   for (std::size_t bytes = 0; next_row_ < rows_.size() && operations.size() < limits::operations_per_call;
        ++next_row_) {
     PayrollRow& row = rows_[next_row_];
@@ -128,12 +139,16 @@ std::vector<CallOperation> Payroll::begin_batch() {
 }
 
 void Payroll::finish_batch(const CallResult& result, bool is_replay) {
+  ++batches_;
+  if (!strays_.empty()) {
+    is_closed_ = !is_replay;
+    return abandon_batch();
+  }
   KEELHOLD_ASSERT(result.count == batch_.size());
   for (std::size_t index = 0; index < batch_.size(); ++index)
     record(rows_[batch_[index]], is_replay ? RowStatus::already_paid : RowStatus::paid, result, index);
   progress_ += batch_.size();
   batch_.clear();
-  ++batches_;
 }
 
 void Payroll::abandon_batch() {

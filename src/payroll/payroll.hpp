@@ -67,7 +67,8 @@ class Payroll {
   // Payments that got no row. Any unpaid row may be one of them, changed.
   const std::vector<PayrollRow>& strays() const { return strays_; }
 
-  // The next batch to send, whose rows become unknown. It is empty if no row is left, or there are strays.
+  // The next batch to send, whose rows become unknown. It is empty if no row is left. With strays it pays
+  // nothing: it cancels the next key, under which a killed run's last request could still pay unpaid rows.
   std::vector<CallOperation> begin_batch();
   // The batch's key has these very operations. With `is_replay`, another run may have sent them.
   void finish_batch(const CallResult& result, bool is_replay);
@@ -75,6 +76,7 @@ class Payroll {
   void abandon_batch();
 
  private:
+  std::vector<CallOperation> begin_closing();
   template <class Project>
   std::size_t match_by(Project project, const std::map<Bytes, Position>& left_out = {});
 
@@ -86,6 +88,7 @@ class Payroll {
   u64 batches_ = 0;
   std::size_t reworded_ = 0;
   std::size_t progress_ = 0;
+  bool is_closed_ = false;  // this run's own cancellation ended the chain
 };
 
 }  // namespace keelhold

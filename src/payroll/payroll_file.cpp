@@ -126,17 +126,6 @@ class RowReader {
     }
     if (row_.cells.size() < width && !row_.has_line_end)
       return failure("the file ends within it, and may have been cut short");
-    for (std::string_view text : row_.of_several_lines) {
-      text = text.substr(0, text.find_last_not_of(' ') + 1);
-      // A ditto mark has a cell to itself, so a separator comes just before the one that closes.
-      if (!text.ends_with(header_.separator) &&
-          std::cmp_less(std::ranges::count(text, header_.separator) + 1, row_.cells.size()))
-        continue;
-      return failure(
-          "{} may be further rows, between two stray quotation marks or ditto marks: remove those, or the "
-          "cell's line breaks",
-          in_quotes(text));
-    }
     // A text such as "Invoice total" is no label.
     const auto is_label = [&](const std::string& text) {
       return is_label_of_sum(text) && (text != cell(remittance) || text.find(' ') == std::string::npos ||
@@ -163,6 +152,22 @@ class RowReader {
 
   // Even if it is a bad one.
   bool looks_like_payment() const { return parse_whole_number(cell(credit)) && !cell(amount).empty(); }
+
+  // A line within the row that reads as another payment.
+  std::optional<std::string> swallowed_line() const {
+    bool has_met_itself = false;
+    for (const std::vector<std::string>& cells : row_.lines) {
+      const CsvRow line{.cells = cells};
+      const RowReader alone(header_, layout_, line);
+      const bool has_its_credit = alone.cell(credit) == cell(credit);
+      const bool has_its_amount = alone.cell(amount) == cell(amount);
+      const bool pays_another = alone.looks_like_payment() &&
+                                (!has_its_credit || (has_its_amount && std::exchange(has_met_itself, true)));
+      if (pays_another || (!has_its_amount && layout_.amounts.parse(alone.cell(amount))))
+        return fmt::to_string(fmt::join(cells, std::string(1, header_.separator)));
+    }
+    return std::nullopt;
+  }
 
   // Its amount and the next cells, if they could be one number that commas have cut up.
   std::optional<SplitAmount> split_amount() const {
@@ -252,8 +257,14 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
   bool has_spare_cell = header->row.cells.back().empty();
   std::set<std::size_t> unheaded;
   const auto add = [&](const CsvRow& row) {
-    if (row.cells == header->row.cells) return;
     RowReader reader(*header, layout, row);
+    if (const auto line = reader.swallowed_line()) {
+      return file.bad_rows.push_back(
+          {row.number, fmt::format("{} may be a further row, between two stray quotation marks or ditto "
+                                   "marks: remove those, or the cell's line breaks",
+                                   in_quotes(*line))});
+    }
+    if (row.cells == header->row.cells) return;
     if (row.number < file.header_row) {
       if (reader.looks_like_payment())
         file.bad_rows.push_back({row.number, "it looks like a payment, but is above the header"});

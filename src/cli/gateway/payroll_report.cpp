@@ -76,8 +76,8 @@ Expected<> report_payroll(const Payroll& payroll, Output& output) {
   if (!payroll.strays().empty() && held_back > 0) {
     return failure(
         "{} rows are held back, since they may be changed forms of the {} payments that are no longer in the "
-        "file. "
-        "Put those back as they were paid, or pay only what is still owed under a new --name",
+        "file. Put those back as they were paid. Or run this without --dry-run, and pay under a new --name "
+        "only what is then reported as unpaid and is still owed",
         held_back, payroll.strays().size());
   }
   if (totals[declined].count == 0) return {};

@@ -87,6 +87,7 @@ Expected<> PayrollRun::pay(const std::function<void()>& on_progress) {
   for (;; on_progress()) {
     PayRequest request{.key = name_.key_of_batch(payroll_.batches()), .operations = payroll_.begin_batch()};
     if (request.operations.empty()) return {};
+    const PayStatus as_sent = payroll_.strays().empty() ? PayStatus::decided : PayStatus::discarded;
     const Awaited<PayAnswer> awaited;
     payer_.pay(std::move(request), never, awaited);
     const PayAnswer answer = await(awaited).value_or(PayAnswer{});
@@ -98,7 +99,7 @@ Expected<> PayrollRun::pay(const std::function<void()>& on_progress) {
           answer.status == PayStatus::dated_ahead ? "the name's date is too far ahead of the ledger's"
                                                   : trouble());
     }
-    if (answer.status == PayStatus::decided) {
+    if (answer.status == as_sent) {
       payroll_.finish_batch(answer.result, answer.is_replay);
       continue;
     }

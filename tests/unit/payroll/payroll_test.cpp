@@ -21,8 +21,8 @@ struct Chain {
     calls.push_back({.operations = operations,
                      .result = {.count = static_cast<u16>(operations.size()), .verdict = verdict}});
     for (const CallOperation& operation : operations) {
-      const auto& transfer = std::get<MakeTransfer>(operation);
-      if (verdict == Verdict::ok) received[transfer.credit] += transfer.amount;
+      const auto* transfer = std::get_if<MakeTransfer>(&operation);
+      if (transfer != nullptr && verdict == Verdict::ok) received[transfer->credit] += transfer->amount;
     }
   }
 
@@ -133,6 +133,25 @@ TEST(Payroll, NorIsItCalledUnpaidIfItsTwinWasPaidLater) {
   chain.calls.at(1).result.position = 1;
   EXPECT_EQ(chain.run({row(1, 5, "May")}).rows().front().status, RowStatus::unknown);
   EXPECT_EQ(chain.received[1], 5);
+}
+
+TEST(Payroll, NoRowIsCalledUnpaidWhileADeadRunsBatchCanPayIt) {
+  for (const bool arrives_first : {false, true}) {
+    Chain chain;
+    chain.run({row(1, 7)});
+    const std::vector<CallOperation> late{row(2, 10).transfer};
+    Payroll changed({row(1, 9), row(2, 10)});
+    chain.catch_up(changed);
+    if (arrives_first) chain.execute(1, late);
+    for (auto batch = changed.begin_batch(); !batch.empty(); batch = changed.begin_batch()) {
+      EXPECT_EQ(changed.rows()[0].status, RowStatus::unknown);
+      chain.answer(changed, batch);
+    }
+    chain.execute(1, late);
+    EXPECT_EQ(chain.received[2], arrives_first ? 10U : 0U);
+    EXPECT_EQ(changed.rows()[0].status, RowStatus::unpaid);
+    EXPECT_EQ(changed.rows()[1].status, arrives_first ? RowStatus::already_paid : RowStatus::unpaid);
+  }
 }
 
 TEST(Payroll, AnAddedRowIsPaidWithItsOwnText) {

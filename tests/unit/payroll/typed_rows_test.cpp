@@ -69,6 +69,30 @@ TEST(TypedRows, DittoMarksSwallowNoShortRow) {
   EXPECT_EQ(typed("name,credit,amount,month,note\nA,1,13.00,May,\"\nB,2,29.00,\"\n").bad_rows.size(), 1U);
 }
 
+TEST(TypedRows, NoLineThatReadsAsAPaymentIsPartOfAnotherRow) {
+  for (const char separator : {',', ';', '\t', '|'}) {
+    for (std::string text :
+         {"branch,name,credit,amount,note\nNord,A,1,31,May\n\",B,2,29\n\",C,3,27,May\n",
+          "name,credit,amount,note,more\nA,1,31,\"May\nB,2,29\",x\n",
+          "name,credit,amount,note\r\nA,1,31,\"May\r\nA,1,31\"\r\n",
+          "name,credit,amount,\"note\nA,1,31,size 12\"\nB,2,29,x\n",
+          "\"Payroll\nA,1,31,size 12\"\nname,credit,amount,note\nB,2,29,x\n",
+          "name,credit,amount,note\nA,1,31,\"\nB,2x,29,\"\n", "credit,name,amount\n1,\"A\n2,B\",29\n"}) {
+      std::ranges::replace(text, ',', separator);
+      EXPECT_EQ(typed(text).bad_rows.size(), 1U) << text;
+    }
+  }
+}
+
+TEST(TypedRows, OtherCellsMayHaveSeveralLines) {
+  for (const char* text : {"address,credit,amount\n\"1 High St,\nLeeds\",1,10\n",
+                           "credit,address,amount\n1,\"Flat 2, 1 High St\nLeeds, LS1 4AB, UK\",10\n",
+                           "credit,amount,\"Home\naddress\"\n1,10,\"Flat 2\n1 High St, Leeds\"\n"}) {
+    EXPECT_TRUE(typed(text).bad_rows.empty()) << text;
+    EXPECT_EQ(typed(text).rows.size(), 1U) << text;
+  }
+}
+
 TEST(TypedRows, AColumnWithoutAHeadingIsNamedAsLeftOut) {
   EXPECT_EQ(typed(",credit,amount,\n0,1,900,\n").ignored_columns, std::vector<std::string>{"column 1"});
 }
