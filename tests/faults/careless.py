@@ -127,6 +127,7 @@ class Episode:
             self.broke("http", f"key {order.key}: {code} {text[:300]}")
 
     def look_up(self, machine, order, payment, told, receipt):
+        genesis = self.run.auditors_genesis
         code, text = machine.ask(f"/v1/transfers/{told['id']}{'/receipt' * receipt}", named=order.is_named)
         self.counts[f"{'receipt' if receipt else 'look-up'} {code}"] += 1
         if code == 404 and told["status"] in ("settled", "declined"):
@@ -135,7 +136,7 @@ class Episode:
             self.hear(order, payment, json.loads(text))
         elif code == 200:
             (file := self.home / f"receipt-{threading.get_ident()}").write_text(text)
-            done = subprocess.run(["keelhold", "receipt", "verify", "--genesis", self.run.dir / "genesis", "--json", file], capture_output=True, text=True)
+            done = subprocess.run(["keelhold", "receipt", "verify", "--genesis", genesis, "--json", file], capture_output=True, text=True)
             proved = json.loads(done.stdout) if not done.returncode else {}
             if done.returncode and "expire" in done.stdout + done.stderr:
                 self.counts["receipts expired on arrival"] += 1

@@ -36,6 +36,7 @@ class Round:
         self.replicas, self.f, self.survivors = replicas, (replicas - 1) // 3, self.chance.sample(range(replicas), kept)
         self.member = SimpleNamespace(driver=self, seed=seed, counts=counts, institutions=INSTITUTIONS, ports=itertools.count(self.chance.randrange(20000, 30000)))
         self.episode, self.bench, self.retries = None, None, retries
+        self.auditors_genesis = self.dir / "genesis"
 
     def now_us(self):
         return int((time.time() - self.zero) * 1e6)

@@ -38,6 +38,7 @@ import ssl
 import struct
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import traceback
@@ -327,9 +328,9 @@ class Member(threading.Thread):
 
     def receipt(self):
         verdict = self.chance.choice(self.earlier()[2])
-        file = run.out / f"receipt-{self.name}"
+        file, genesis = run.out / f"receipt-{self.name}", run.auditors_genesis
         file.write_text(self.ask(f"/v1/transfers/{verdict['id']}/receipt")[2])
-        done = subprocess.run(["keelhold", "receipt", "verify", "--genesis", run.dir / "genesis", "--json", file], capture_output=True, text=True)
+        done = subprocess.run(["keelhold", "receipt", "verify", "--genesis", genesis, "--json", file], capture_output=True, text=True)
         if done.returncode and "expire" in done.stdout + done.stderr:
             self.counts["receipts expired on arrival"] += 1
             return
@@ -601,6 +602,7 @@ class Run:
                     before.setdefault(seat["seat"], {count: seat[count] + times for count in counts})
             if not (ailments := self.ailments(status, before)) and set(before) == set(renewed):
                 self.say(f"whole after {time.monotonic() - began:.1f} s")
+                self.hand_to_auditors()
                 self.unwell.clear()
                 self.restarted.clear()
                 for excuse in self.excuses:
@@ -613,6 +615,13 @@ class Run:
         (self.out / "stuck.json").write_text(json.dumps(status, indent=1))
         self.broke("not healed", f"{args.patience} s after the faults: {ailments[:12]}")
         return False
+
+    def hand_to_auditors(self):
+        """They get a warden-list once its seat votes. It voids earlier receipts, so each is checked with the files from before it was fetched."""
+        folder = Path(tempfile.mkdtemp(dir=self.out / "cluster", prefix="auditors-"))
+        for file in [*self.dir.glob("genesis"), *self.dir.glob("warden-list")]:
+            shutil.copy(file, folder)
+        self.auditors_genesis = folder / "genesis"
 
     # ---- Faults. Each takes the seats that it hits, and leaves its undoing on self.undo.
 
