@@ -37,12 +37,20 @@ BookPayer* Gateway::payer(BookId book) {
 
 // No book has the last id, so the ledger answers `behind`.
 void Gateway::probe_payments(Time deadline, std::function<void(bool)> done) {
-  if (router().are_payments_refused() || !link_.has_room()) return done(!router().are_payments_refused());
-  const auto waiter = Waiter<bool>::make(deadlines_, deadline, false, std::move(done));
+  if (router().are_payments_refused()) return done(false);
+  // What takes the room may be the last probe, which doors still refuse.
+  if (!link_.has_room()) return done(!(has_probe_failed_ && router().has_refused_payment()));
+  const auto waiter = Waiter<bool>::make(deadlines_, deadline, false, [this, done = std::move(done)](bool is_taken) {
+    has_probe_failed_ = !is_taken;
+    done(is_taken);
+  });
   const Call call{.book = id(), .read_to = ~TransferId{0}, .operations = {CancelKey{}}};
   link_.send(
       0, {.calls = {call}},
-      [waiter](const GatewayResult& /*result*/, const BlockHeader& /*attested*/) { waiter->tell(true); },
+      [this, waiter](const GatewayResult& /*result*/, const BlockHeader& /*attested*/) {
+        has_probe_failed_ = false;
+        waiter->tell(true);
+      },
       [waiter] { return !waiter->is_waiting(); });
 }
 

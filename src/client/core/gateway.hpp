@@ -97,6 +97,7 @@ class Gateway final : public DoorLogic {
   std::vector<OpenBook> payers_;
   std::size_t turn_ = 0;              // the payer that sends first; after the last come the reads
   std::unique_ptr<FeedReader> feed_;  // made on first use
+  bool has_probe_failed_ = false;     // and none has executed since
 };
 
 }  // namespace keelhold

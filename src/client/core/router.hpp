@@ -49,8 +49,9 @@ class Router final : public DoorLogic {
   void submit(Request request, OnAnswer done, std::function<bool()> gives_up = {});
   // A refused payment may wait for hours, while doors still take reads. So one request at a time, with no
   // transfer in it, may pass it. That takes no room in the window, and its answer shortens no pause.
-  bool may_pass() const { return refused_payments_ > 0 && !passing_ && !pool_.routes().empty(); }
+  bool may_pass() const { return has_refused_payment() && !passing_ && !pool_.routes().empty(); }
   void submit_passing(Request request, OnAnswer done);
+  bool has_refused_payment() const { return refused_payments_ > 0; }
   // The doors of f + 1 seats have refused a payment that has now waited for some seconds.
   bool are_payments_refused() const;
   // Since the last answer, doors of f + 1 seats have said that the key is not admitted. That is no proof.

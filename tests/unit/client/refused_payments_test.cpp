@@ -127,6 +127,18 @@ TEST_F(RefusedPayments, AreReportedByAGatewayThatHasSentNone) {
   EXPECT_EQ(read(0)->position, before);
 }
 
+TEST_F(RefusedPayments, AreReportedByEachOfManyChecksInARow) {
+  refuse_payments();
+  for (int check = 0; check < 20; ++check) {
+    std::optional<bool> answer;
+    ASSERT_TRUE(read(0));
+    gateway()->probe_payments(in(3s), [&](bool told) { answer = told; });
+    do run_for(200ms);
+    while (!answer);
+    ASSERT_FALSE(*answer) << "check " << check;
+  }
+}
+
 TEST_F(RefusedPayments, AreNotReportedOnOneSeatsWord) {
   service.manners[first_seat()].refuses = RefusalReason::busy;
   service.is_stalled = true;
