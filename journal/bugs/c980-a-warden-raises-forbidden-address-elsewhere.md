@@ -10,4 +10,4 @@
 
 **Cost.** Only the agent's log says which address was refused. An address that a warden has only signed a lease for is not in the alarm.
 
-**Test.** `AddedReplicaHosts.TheAlarmAboutARefusedAddressSaysWhichWardenHasNamedOne`.
+**Tests.** `AddedReplicaHosts.TheAlarmAboutARefusedAddressSaysWhichWardenHasNamedOne`. `test_a_warden_names_a_stranger.py` shows what is open, and is expected to fail.

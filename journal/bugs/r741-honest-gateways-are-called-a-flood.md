@@ -11,4 +11,6 @@ Nothing but its length tells it from gateways that reconnect.
 
 **Cost.** A flood from many addresses is named a minute later. A member with over 200 gateways at one address can still be named after a restart. A warden of 0.3.0 prints 0.0.0.0.
 
-**Tests.** `HonestCrowd.*`.
+**Open.** That member's rush looks like a flood's first second: a displaced connection has proved no key yet. Waiting a minute before naming any address would hide every real flood for as long.
+
+**Tests.** `HonestCrowd.*`, of which `AMemberWithManyGatewaysAtOneAddressIsNotAccusedForOneRush` is expected to fail.

@@ -11,6 +11,6 @@ A new warden got the founding keys of replaced hosts ([R882](r882-a-new-warden-h
 
 **Rejected.** Writing those changes. Whoever hands out the copy could then open a sandbox's network, or choose who gets a seat's leases. So the owner must still make them, and a copy without the changed files lists none.
 
-**Tests.** `test_join_names_the_hosts_that_have_changed_and_believes_none`, `Joining.SendsAHostThatWasAddedLaterToTheGuide`.
+**Tests.** `test_join_names_the_hosts_that_have_changed_and_believes_none`, `Joining.SendsAHostThatWasAddedLaterToTheGuide`. `test_a_new_warden_knows_a_host_that_was_added` is expected to fail until operators can sign such a change.
 
 **Cost.** None.

@@ -9,6 +9,7 @@ import pytest
 
 from harness import KEELHOLD, Cluster, keelhold, wait_until
 from harness.images import small_images
+from harness.known_bug import expect, known_bug
 from harness.machines import Machines, People, admin, join, make_key, wait_until_whole
 from test_plans import EXAMPLE
 from test_private_files import umask
@@ -46,6 +47,16 @@ def test_join_names_the_hosts_that_have_changed_and_believes_none(scratch, reque
         '"seat1-replica1" has a new key', '"seat1-replica2" has moved to', '"seat1-vault2" was added at',
         "seat 1's warden.toml has other settings"]
     assert (scratch / "heir/wardens/seat1/warden.toml").read_text() == founded
+
+
+@known_bug("R995")
+def test_a_new_warden_knows_a_host_that_was_added(scratch, request):
+    """The operators have no way to sign the addition. Once they have, it belongs before `join`."""
+    cluster, _ = found(scratch, request)
+    with (cluster.dir / "wardens/seat1/warden.toml").open("a") as config:
+        config.write(f'[[host]]\nname = "seat1-vault2"\nrole = "vault"\nagent = "127.0.0.9:9000"\nkey = "{make_key(scratch / "a")}"\n')
+    join(cluster.dir, scratch / "heir")
+    expect("seat1-vault2" in (scratch / "heir/wardens/seat1/warden.toml").read_text(), "its owner must add the host again")
 
 
 def test_reading_needs_no_right_to_write(mounts, cluster, scratch, request):

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "fakes/known_bug.hpp"
 #include "net/floods.hpp"
 
 namespace keelhold {
@@ -11,6 +12,14 @@ TEST(HonestCrowd, NoAddressIsAccusedForTwoDisplacedConnections) {
   ASSERT_EQ(flood_source(now - 1h), std::nullopt);
   for (u32 connection = 0; connection < 240; ++connection)
     note_displaced_connection(0x0a000001 + connection % 120, now);
+  EXPECT_EQ(flood_source(now), std::nullopt);
+}
+
+TEST(HonestCrowd, AMemberWithManyGatewaysAtOneAddressIsNotAccusedForOneRush) {
+  const Time now = Time{} + 1500h;
+  ASSERT_EQ(flood_source(now), std::nullopt);
+  for (u32 gateway = 0; gateway < 300; ++gateway) note_displaced_connection(0x0a000001, now);
+  const KnownBug known("R741");
   EXPECT_EQ(flood_source(now), std::nullopt);
 }
 
