@@ -147,6 +147,12 @@ groups:
         annotations:
           summary: "Sealed segments are not reaching 2f+1 seats' vaults"
 
+      - alert: KeelholdTransfersRefused
+        expr: count without (seat, name) (keelhold_alarm{name="transfers_refused"} == 1) > keelhold_tolerated_faults
+        labels: {severity: page}
+        annotations:
+          summary: "Transfers are refused, since {{ $value }} seats' replicas have no room for more history"
+
       - alert: KeelholdHistoryLost
         expr: count without (seat, name) (keelhold_alarm{name="history_lost"} == 1) > keelhold_tolerated_faults
         labels: {severity: page}

@@ -238,9 +238,16 @@ std::string next_step(const Json& seat) {
                      text_of(rebuild["reason"]));
 }
 
+bool refuses_transfers(const Json& seat) {
+  return std::ranges::any_of(seat["alarms"],
+                             [](const Json& alarm) { return alarm["name"] == "transfers_refused"; });
+}
+
 std::string margin_of(const Json& cluster) {
   const int spare = cluster["spare_seats"];
   if (spare < 0) return "too few seats are known to vote for payments to settle";
+  if (3 * std::ranges::count_if(cluster["seats"], refuses_transfers) >= std::ssize(cluster["seats"]))
+    return "payments are refused until more stores take history";
   return fmt::format("{} more seat{} can be lost before payments stop{}", spare, spare == 1 ? "" : "s",
                      cluster["spare_healthy_seats"] < 0 ? ", and they wait for a seat in trouble" : "");
 }

@@ -134,10 +134,14 @@ struct Meter::Shared {
   std::optional<std::string> verdict;
 };
 
-Expected<Meter> Meter::start(const Inmate& inmate, const std::filesystem::path& disk, ResourceLimits limits) {
+u64 disk_limit(const std::filesystem::path& disk, const ResourceLimits& limits) {
   // At the default, the agent still has room for its own files.
   std::error_code error;
-  if (limits.disk == 0) limits.disk = std::filesystem::space(disk.parent_path(), error).capacity / 10 * 9;
+  return limits.disk > 0 ? limits.disk : std::filesystem::space(disk.parent_path(), error).capacity / 10 * 9;
+}
+
+Expected<Meter> Meter::start(const Inmate& inmate, const std::filesystem::path& disk, ResourceLimits limits) {
+  limits.disk = disk_limit(disk, limits);
   auto root = ProcessHandle::open(inmate.root().pid());
   KEELHOLD_TRY(root);
   const auto shared = std::make_shared<Shared>(

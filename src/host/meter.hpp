@@ -6,6 +6,9 @@
 
 namespace keelhold {
 
+// `limits.disk`, or what its default comes to on that disk.
+u64 disk_limit(const std::filesystem::path& disk, const ResourceLimits& limits);
+
 // Enforces the limits that the kernel cannot enforce for an unprivileged agent: the bytes and the number of
 // files on a process's disk, deleted ones that it holds open included. It counts threads too, since the
 // kernel does not limit root's. About once a second, a thread of the meter's measures, and kills a process

@@ -6,6 +6,7 @@
 #include "host/checker_process.hpp"
 #include "host/config.hpp"
 #include "host/disks.hpp"
+#include "host/history_room.hpp"
 #include "host/log_relay.hpp"
 #include "host/master.hpp"
 #include "host/meter.hpp"
@@ -235,6 +236,13 @@ class Host final : public Machine {
       if (const Expected<> bounded = bound(bay, *grant); !bounded) {
         loop_.warn("killing the process in bay {}: {}", bay, bounded.error().message);
         return process.inmate.kill();
+      }
+      if (config_.role == Role::replica) {
+        Grant fitted = *grant;
+        fitted.unsafe_history_bytes = unsafe_history_that_fits(
+            grant->unsafe_history_bytes, TreeShape(genesis_.segment_bits), disks_.path(bay), config_.limits);
+        process.channel->send(ToProcess(std::move(fitted)));
+        return;
       }
     }
     if (const auto* witnesses = std::get_if<WitnessContacts>(&message)) {
@@ -500,7 +508,9 @@ class Host final : public Machine {
     const std::optional<Meter> meter = std::move(processes_.at(bay).meter);
     const std::optional<std::string> verdict = meter ? meter->verdict() : std::nullopt;
     processes_.erase(bay);
-    agent_.on_exit(bay, verdict ? "killed, because " + *verdict : describe_exit(status));
+    std::string reason = verdict ? "killed, because " + *verdict : describe_exit(status);
+    if (config_.role == Role::replica && is_nearly_full(disks_.path(bay))) reason += ", and its disk is full";
+    agent_.on_exit(bay, std::move(reason));
   }
 
   const AgentConfig& config_;

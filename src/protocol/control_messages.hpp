@@ -78,6 +78,7 @@ struct ArchiveReport {
   SegmentNumber safe_below = 0;  // 2f + 1 seats' stores have held these
   // Every sealed segment from `safe_below` on is synced on this disk, so a predecessor's may be wiped.
   bool holds_the_rest = false;
+  Since<4, bool> is_full;  // it keeps more unsafe history than its grant allows, and refuses transfers
 };
 
 // What a door has done since its process began. Nothing acts on it but `serving`.

@@ -1,5 +1,7 @@
 #include "protocol/release.hpp"
 
+#include <algorithm>
+
 #include "protocol/clearing.hpp"
 
 namespace keelhold {
@@ -10,14 +12,16 @@ std::string Release::name() const {
   return fmt::format("{}.{}.{}", number[0], number[1], number[2]);
 }
 
-// Version 3 of the links came with no new rules, so from then on they are one ahead of the ledger.
+// Versions 3 and 4 of the links came with no new rules.
+constexpr u16 links_lead = 2;
+
 u16 Release::newest_ledger() const {
-  return versions.newest > first_ledger_version ? static_cast<u16>(versions.newest - 1) : versions.newest;
+  return static_cast<u16>(std::max(versions.newest - links_lead, int{first_ledger_version}));
 }
 
 Release this_release() {
   return {{KEELHOLD_MAJOR, KEELHOLD_MINOR, KEELHOLD_PATCH},
-          {first_ledger_version, newest_ledger_version + 1}};
+          {first_ledger_version, newest_ledger_version + links_lead}};
 }
 
 }  // namespace keelhold

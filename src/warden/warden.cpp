@@ -409,6 +409,13 @@ WardenStatus Warden::status() const {
   parts.clocks.describe(status);
   parts.add_alarms_about_future_times(status.alarms);
   parts.replicas.describe(status);
+  if (const auto& replica = status.incumbent.replica; replica && replica->archive.is_full.value) {
+    status.alarms.push_back(
+        {"transfers_refused",
+         fmt::format("the replica has no room for more history that too few stores hold. While {} seats say "
+                     "so, all transfers are refused: mend the stores",
+                     parts.cluster.weak_quorum())});
+  }
   parts.vault.describe(status);
   parts.doors.describe(status);
   parts.inheritance.describe(status);

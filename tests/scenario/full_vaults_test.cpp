@@ -1,6 +1,7 @@
 // What no store has room for stays on the replicas' disks, so they must refuse transfers before those are
 // full.
 
+#include "fakes/alarm_course.hpp"
 #include "scenario/stores.hpp"
 
 namespace keelhold::sim {
@@ -55,6 +56,17 @@ TEST_F(FullVaults, DoorsRefuseTransfersOnlyWhileMoreThanFSeatsVaultsAreAway) {
   EXPECT_TRUE(eventually([&] { return result_of(read).has_value(); }));
   stage().remove_cuts();
   EXPECT_TRUE(settles());
+}
+
+TEST_F(FullVaults, AnAlarmSaysForHowLongTransfersAreRefused) {
+  Plan plan = calm_plan({.vault_hosts = 2, .opening = opening});
+  plan.wardens.unsafe_history_bytes = two_segments;
+  begin_with_segments(plan, 16);
+  fakes::AlarmCourse course(stage().scheduler, [this] { return status(2).alarms; });
+  course.begins_and_ends("transfers_refused", [&](bool is_on) {
+    for (const Seat seat : {0, 1}) set_full(seat, is_on);
+    if (is_on) seal(4);
+  });
 }
 
 TEST_F(FullVaults, ANewDoorHearsOfItBeforeItOpens) {

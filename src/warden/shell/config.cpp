@@ -76,7 +76,7 @@ doors = {}  # how many to keep running; the door hosts need at least one bay mor
 kill_first = {}
 shared_store = {}  # all vault hosts reach the same store
 scrub_rate = {}  # bytes of journal a second; 0 is no scrub
-max_unsafe_history = {}  # bytes on a replica, beyond which transfers are refused; 0 is no limit
+max_unsafe_history = {}  # bytes on a replica, beyond which transfers are refused; 0 is all that fits
 
 # Add hosts at the end. The warden does not start if one is removed, renamed or moved.
 )",

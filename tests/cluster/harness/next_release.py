@@ -18,7 +18,7 @@ IMAGES = HOME / "images"
 
 def _new_field(struct):
     """First in the struct would break its initialisers, so it is last there, and in the middle of most messages."""
-    return rf"(?s)(struct {struct} \{{.*?\n)\}};", r"\1  Since<4, u64> added;\n};"
+    return rf"(?s)(struct {struct} \{{.*?\n)\}};", r"\1  Since<5, u64> added;\n};"
 
 
 # For each file, patterns and what takes the place of each.

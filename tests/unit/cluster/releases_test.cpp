@@ -7,8 +7,8 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr Release older{{1, 0, 0}, {2, 3}};
-constexpr Release newer{{1, 1, 0}, {2, 4}};
+constexpr Release older{{1, 0, 0}, {2, 4}};
+constexpr Release newer{{1, 1, 0}, {2, 5}};
 
 SeatSurvey upgraded(Seat seat) {
   const DiskStatus process{.release = newer};
@@ -49,6 +49,7 @@ TEST(Releases, OfEveryProcessCountBeforeTheVersionIsRaised) {
 
 TEST(Releases, RunTheLedgersThatTheirLinksImply) {
   EXPECT_EQ((Release{{0, 3, 0}, {2, 2}}).newest_ledger(), 2);
+  EXPECT_EQ((Release{{0, 3, 1}, {2, 3}}).newest_ledger(), 2);
   EXPECT_EQ(this_release().newest_ledger(), newest_ledger_version);
 }
 
