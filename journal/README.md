@@ -45,6 +45,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Reviewing until nothing is found](reviewing-until-nothing-is-found.md)
 - [The simulator judges keys, and its callers retry](simulating-keys.md)
 - [The simulator, and what it found](simulator.md)
+- [What the fixes since 87b95cb8 cost](the-cost-of-the-later-fixes.md)
 - [A simulated attacker who moves between seats](the-moving-attacker.md)
 - [Trying to break the witnesses](trying-to-break-the-witnesses.md)
 - [What one seat, one key or a stranger can still do](what-one-attacker-can-still-do.md)

@@ -1,7 +1,8 @@
 # Each alert has an entry under its name in docs/operator/runbook.md, and a test in alerts_test.yml.
 #
 # A keelhold_replica_*, keelhold_door_* or keelhold_vault_* series is a sandboxed process's own word. No rule pages on such
-# words unless more than f seats say the same.
+# words unless more than f seats say the same. A keelhold_alarm is a warden's word. The urgent ones page from one seat, also
+# where they rest on its replica's report, as fork_detected and batches_lost do: a true one may come from only one seat.
 
 groups:
   - name: keelhold

@@ -198,6 +198,8 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W1014: An order with `--json` that is killed cannot be asked about](w1014-a-killed-order-with-json-funds-twice.md)
 - [W1030: Repeating a lost settlement clears debts that were never paid](w1030-a-lost-windows-number-is-given-out-again.md)
 - [W1031: The TypeScript client passes over options that it does not know](w1031-the-typescript-client-passes-over-options.md)
+- [W1200: `pay-file` calls rows unpaid that a dead run still pays](w1200-unpaid-rows-are-paid-later.md)
+- [W1201: `pay-file` skips a short row between ditto marks in the first column](w1201-ditto-marks-in-the-first-column.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
@@ -374,6 +376,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R997: Root's `join` and `deploy` shut the units out](r997-root-shuts-the-units-out.md)
 - [R1016: A host that ran on through its seat's restore ignores the warden](r1016-a-running-host-ignores-a-restored-warden.md)
 - [R1021: A seat that starts late costs another a rebuild](r1021-a-late-seat-costs-another-a-rebuild.md)
+- [R1202: The guide says that a payee can rely on a hold](r1202-the-guide-overstates-a-hold.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
@@ -459,3 +462,5 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T993: A home that was moved behind a link does not start](t993-a-home-behind-a-link-does-not-start.md)
 - [T994: Read-only directories are misjudged](t994-read-only-directories-are-misjudged.md)
 - [T998: The images of a backup are refused](t998-a-backups-images-are-refused.md)
+- [T1160: Every fault run fails at its audit](t1160-every-fault-run-fails-its-audit.md)
+- [T1161: The careless member cancels a key in another book](t1161-the-careless-member-cancels-in-another-book.md)
