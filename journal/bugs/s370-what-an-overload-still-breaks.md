@@ -4,12 +4,23 @@
 and 6,800 statements and resends, of 3.7 million rows, still waited 47 s after the surge. In the run before, those were being answered at 700 a second.
 
 **Found by** `test_an_overload_beyond_the_peak_of_four_cores_clears_by_itself`. It counts as an expected failure only if statements and resends are all that is left waiting.
-A wrong answer, a crash, an unanswered payment, too many sends or too low a rate fails it. How many are left depends on the machine, so it may also pass. It has not been run on a cluster since it was made that strict.
+A wrong answer, a crash, an unanswered payment, too many sends or too low a rate fails it. How many are left depends on the machine, so it may also pass.
 
 `BusyMachines.NorDoLongWaitsThatAllSeatsShare` shows the change of leader every time, in the simulator: each replica in turn waits 90 ms for a processor. With waits of 5 ms the leader stays.
 
-**Cause.** Most suspicions were for a late proposal; why those were late was not traced. The statements waited because [look-ups collapsed](s881-look-ups-collapse-after-an-overload.md), which is fixed.
-Only the changes of leader are open. The test above has not been run since, as it needs more than four cores.
+**Cause.** Most suspicions were for a late proposal; why those were late was not traced. The statements waited because [look-ups collapsed](s881-look-ups-collapse-after-an-overload.md), which is fixed. They now clear, but at only about 350 a second.
+
+**The test fails.** It ran twice on eight cores, beside two other tests, on a machine with a load of 100 to 300. It has not run on a quiet one. In both runs the checker found every answer true, and nothing crashed.
+
+| Programs | Rows in all | Changes of leader | Statements and resends unanswered 90 s after the surge | Payments unanswered |
+|---|---|---|---|---|
+| b2c66d52 | 3.8 million | 23 | 8,351 | 1,827, of one gateway |
+| With the fix of [S1180](s1180-payments-wait-behind-statements.md) | 4.7 million | 17 | 22,726 | 1,769, of nine |
+
+The surge is 2.5 times a capacity that each run measures anew, and in the second the load generator ran up to 20 s late. So the rows do not compare.
+There, the payments came in blocks of up to 713, as if one command each, and later payments of the gateway that was examined were answered.
+The likely cause is that such a command's answer was lost, and that its verdicts are then fetched in the gateway's ordinary line, behind its statements. That was not traced, and no fix was tried.
+The first run also showed that the test could not read the record's first line. That is fixed.
 
 **What was tried.** [The retries no longer multiply the load](../overload.md#an-overload-that-sharing-cannot-absorb), and [lanes keep less in flight](../slow-disks.md#a-lanes-credit). Neither ended this.
 A leader may be late by 70 ms in all, and earns that back in 14 s. A grace that grows with a follower's own waits for a processor was not built: whoever can overload the followers would give a hostile leader that grace too.

@@ -104,6 +104,17 @@ Chunks as_reply_to(u64 search, const HistorySearches::Target& /*target*/, Chunks
 
 }  // namespace
 
+HistorySearches::WaitingSearches::Ticket HistorySearches::WaitingSearches::oldest() const {
+  if (for_books_.empty()) return *others_.begin();
+  return others_.empty() ? *for_books_.begin() : std::min(*for_books_.begin(), *others_.begin());
+}
+
+HistorySearches::Id HistorySearches::WaitingSearches::take_next() {
+  last_was_for_book_ = others_.empty() || (!for_books_.empty() && !last_was_for_book_);
+  std::set<Ticket>& line = last_was_for_book_ ? for_books_ : others_;
+  return line.extract(line.begin()).value().second;
+}
+
 HistorySearches::HistorySearches(const Cluster& cluster, Seat own_seat, Runtime& runtime, PeerLinks& peers,
                                  const Neighbours& neighbours, const JournalTree& tree, LocalHistory& local)
     : cluster_(cluster),
@@ -116,9 +127,9 @@ HistorySearches::HistorySearches(const Cluster& cluster, Seat own_seat, Runtime&
       late_(cluster) {}
 
 HistorySearches::Id HistorySearches::start(const Target& target, InstitutionId payer, u64 place,
-                                           std::function<void(Found)> done) {
+                                           bool is_for_book, std::function<void(Found)> done) {
   Search& search = searches_[++last_id_] = {target, payer, place, std::move(done), key_of(target, payer)};
-  payers_[payer].waiting.emplace(place, last_id_);
+  payers_[payer].waiting.add({place, last_id_}, is_for_book);
   wake_at(last_id_, search, runtime_.now() + longest_wait_to_start);
   return last_id_;
 }
@@ -131,7 +142,7 @@ void HistorySearches::cancel(Id id) {
     if (!asked.answered) late_.expect(id, peer, asked.source.seat, search->second.key, asked.at);
   }
   Payer& payer = payers_.at(search->second.payer);
-  if (payer.waiting.erase({search->second.place, id}) == 0) {
+  if (!payer.waiting.erase({search->second.place, id})) {
     --payer.running;
     --running_;
     window_.on_ended(runtime_.now() - search->second.started);
@@ -151,7 +162,7 @@ HistorySearches::Payer* HistorySearches::next_payer() {
   for (auto& [institution, payer] : payers_) {
     if (payer.waiting.empty() || !window_.has_room(running_, payer.running == 0)) continue;
     if (next == nullptr ||
-        std::pair(payer.running, *payer.waiting.begin()) < std::pair(next->running, *next->waiting.begin()))
+        std::pair(payer.running, payer.waiting.oldest()) < std::pair(next->running, next->waiting.oldest()))
       next = &payer;
   }
   return next;
@@ -163,7 +174,7 @@ Time HistorySearches::poll(std::size_t most_steps) {
     if (!wakes_.empty() && wakes_.begin()->first <= now) {
       on_due(wakes_.begin()->second);
     } else if (Payer* payer = next_payer()) {
-      const Id id = payer->waiting.extract(payer->waiting.begin()).value().second;
+      const Id id = payer->waiting.take_next();
       ++payer->running;
       ++running_;
       searches_.at(id).started = now;

@@ -33,7 +33,9 @@ class HistorySearches {
   // `done` is called later, once, unless the search is cancelled. In a crowd the payer with the fewest
   // running goes first, and of its searches the one with the lowest `place`. A search that has waited long
   // finds nothing: what was begun is finished, and the rest costs no work.
-  Id start(const Target& target, InstitutionId payer, u64 place, std::function<void(Found)> done);
+  // Payments wait for the pages of a book, so a payer's searches for those take turns with its others.
+  Id start(const Target& target, InstitutionId payer, u64 place, bool is_for_book,
+           std::function<void(Found)> done);
   void cancel(Id id);
 
   void on_reply(PeerId peer, const LookedUp& reply);
@@ -66,8 +68,27 @@ class HistorySearches {
     Time started;
   };
 
+  // One payer's searches that have not started, by place.
+  class WaitingSearches {
+   public:
+    using Ticket = std::pair<u64, Id>;
+
+    void add(Ticket ticket, bool is_for_book) { (is_for_book ? for_books_ : others_).insert(ticket); }
+    bool erase(Ticket ticket) { return for_books_.erase(ticket) + others_.erase(ticket) > 0; }
+    bool contains(Ticket ticket) const { return for_books_.contains(ticket) || others_.contains(ticket); }
+    bool empty() const { return for_books_.empty() && others_.empty(); }
+    // For these two, it must not be empty.
+    Ticket oldest() const;
+    Id take_next();
+
+   private:
+    std::set<Ticket> for_books_;
+    std::set<Ticket> others_;
+    bool last_was_for_book_ = false;
+  };
+
   struct Payer {
-    std::set<std::pair<u64, Id>> waiting;  // by place
+    WaitingSearches waiting;
     std::size_t running = 0;
   };
 

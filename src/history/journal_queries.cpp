@@ -29,6 +29,11 @@ u64 number_of(const JournalQueries::Question& question) {
   return std::visit([](const auto& kind) { return kind.query; }, question);
 }
 
+bool is_for_book(const JournalQueries::Question& question) {
+  const auto* read = std::get_if<ReadPage>(&question);
+  return read != nullptr && std::holds_alternative<BookAfter>(read->page.start);
+}
+
 Bytes first_entries(ByteView entries, u64 max_count) {
   ByteView rest = entries;
   for (; max_count > 0 && !rest.empty(); --max_count) rest = rest.subspan(entry_length(rest).value());
@@ -356,7 +361,7 @@ JournalQueries::Next JournalQueries::search(Id id, const HistorySearches::Target
   // One that has something to show loses nothing by waiting. Long walks would otherwise hold every place.
   if (!asking.proved.empty() && std::holds_alternative<WalkAccount>(asking.question))
     asking.place = ++last_place_;
-  asking.search = searches_.start(target, asking.payer, *asking.place,
+  asking.search = searches_.start(target, asking.payer, *asking.place, is_for_book(asking.question),
                                   [this, id, use = std::move(use)](HistorySearches::Found found) {
                                     Query& query = queries_.at(id);
                                     query.search.reset();

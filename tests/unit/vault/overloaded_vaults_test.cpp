@@ -7,8 +7,18 @@ namespace {
 
 class OverloadedVaults : public HistoryWorld, public testing::WithParamInterface<InstitutionId> {
  protected:
+  using Ask = std::function<void(u64 number)>;
+
   static constexpr Duration time_per_look_up = 5ms;
   static constexpr u64 backlog = 2000;
+
+  void SetUp() override {
+    start_vaults();
+    grow_to_segments(130);
+    for (Seat seat = 0; seat < seats; ++seat) ASSERT_TRUE(vault_fills(seat));
+    scheduler.run_for(2s);
+    starve_the_vaults();
+  }
 
   // All four share one processor, as on one machine, so asking another seat gains nothing.
   void starve_the_vaults() {
@@ -36,6 +46,27 @@ class OverloadedVaults : public HistoryWorld, public testing::WithParamInterface
     replicas[seat]->runtime.wake();
   }
 
+  const Ask for_statement = [this](u64 number) { ask_for_old_entry(0, number); };
+  // Of member 0. A gateway that is behind pays nothing until it has this.
+  const Ask for_page_of_book = [this](u64 number) {
+    replicas[0]->archive.on_query(number, ReadPage{number, {0, BookAfter{0, number % 50}, 10}});
+    replicas[0]->runtime.wake();
+  };
+
+  // Seat 0 is asked five times what the vaults can do, and after a while one question of another kind.
+  template <class Reply>
+  Reply reply_in_a_crowd(const Ask& ask_often, const Ask& ask_once) {
+    for (u64 number = 1; number <= 8000; ++number) {
+      ask_often(number);
+      if (number == 5000) ask_once(0);
+      scheduler.run_for(time_per_look_up / 5);
+    }
+    for (const FromDoor& reply : replicas[0]->replies) {
+      if (const auto* wanted = std::get_if<Reply>(&reply)) return *wanted;
+    }
+    return {};
+  }
+
   // Like a gateway, it tries the next seat after an empty reply.
   u64 take_replies() {
     u64 answered = 0;
@@ -54,11 +85,6 @@ class OverloadedVaults : public HistoryWorld, public testing::WithParamInterface
 };
 
 TEST_P(OverloadedVaults, ClearABacklogWithLittleWorkWasted) {
-  start_vaults();
-  grow_to_segments(130);
-  for (Seat seat = 0; seat < seats; ++seat) ASSERT_TRUE(vault_fills(seat));
-  scheduler.run_for(2s);
-  starve_the_vaults();
   for (u64 number = 0; number < backlog; ++number) ask_for_old_entry(number % seats, number);
   const Duration needed = backlog * 2 * time_per_look_up;
   u64 answered = 0;
@@ -67,6 +93,14 @@ TEST_P(OverloadedVaults, ClearABacklogWithLittleWorkWasted) {
     answered += take_replies();
   }
   EXPECT_EQ(answered, backlog);
+}
+
+TEST_P(OverloadedVaults, ServeABookThroughACrowdOfItsMembersStatements) {
+  EXPECT_FALSE(reply_in_a_crowd<PageReply>(for_statement, for_page_of_book).page.entries.empty());
+}
+
+TEST_P(OverloadedVaults, ServeAStatementThroughACrowdOfItsMembersBookPages) {
+  EXPECT_FALSE(reply_in_a_crowd<Entries>(for_page_of_book, for_statement).entries.empty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, OverloadedVaults, testing::Values(1, 40));
