@@ -20,10 +20,10 @@ const counted = (...parts) => Buffer.concat([u32(Buffer.concat(parts).length), .
 const seed = require("node:fs").readFileSync(keyFile).subarray(0, 32);
 const key = crypto.createPrivateKey({ key: Buffer.concat([Buffer.from("302e020100300506032b657004220420", "hex"), seed]), format: "der", type: "pkcs8" });
 const own = crypto.createPublicKey(key).export({ format: "der", type: "spki" }).subarray(-32);
-const BYTES_BEFORE_HOSTS = 239;  // in WardenStatus (src/warden/status.hpp), as is 131 below
-const status = counted(Buffer.alloc(BYTES_BEFORE_HOSTS), u32(hosts), Buffer.alloc(Number(hosts)));
+const BYTES_BEFORE_HOSTS = 236, BYTES_AFTER_HOSTS = 7;  // in WardenStatus (src/warden/status.hpp), as is 128 below
+const status = counted(Buffer.alloc(BYTES_BEFORE_HOSTS), u32(hosts), Buffer.alloc(Number(hosts) + BYTES_AFTER_HOSTS));
 // What a frame may decode to depends on its length, so a long reason for a rebuild makes room.
-const padded = (size) => counted(status.subarray(4, 4 + 131), counted(Buffer.alloc(size, 65)), status.subarray(4 + 135));
+const padded = (size) => counted(status.subarray(4, 4 + 128), counted(Buffer.alloc(size, 65)), status.subarray(4 + 132));
 const frame = padded(4 * 1024 * 1024 - status.length);
 
 // Node would send a session ticket, which ends the connection. So all records after its first flight are sealed by hand.
@@ -47,9 +47,9 @@ require("node:net").createServer((raw) => {
   raw.on("error", () => {}).on("close", () => wire.destroy()).on("data", (bytes) => { flights++; wire.push(bytes); });
   require("node:tls").createServer({ minVersion: "TLSv1.3", ciphers: "TLS_AES_128_GCM_SHA256", pskCallback: () => Buffer.alloc(32) }, (socket) => {
     socket.on("error", () => {}).once("data", (proof) => {
-      if (proof.length !== 4 + 32 + 64 + 4) return;  // another warden
+      if (proof.length !== 4 + 32 + 64 + 4 + 4) return;  // another warden
       const subject = Buffer.concat([Buffer.from("keelhold/listener"), socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding"), Buffer.of(2), own]);
-      const answer = counted(own, crypto.sign(null, subject, key), u32(0));
+      const answer = counted(own, crypto.sign(null, subject, key), u32(0), proof.subarray(-4));  // the same versions
       setTimeout(() => raw.write(sealed(secret, Buffer.concat([answer, frame, frame]))), Number(delay));
     });
   }).on("keylog", (line) => {
