@@ -43,6 +43,7 @@ struct Size {
   int calls = 2;     // at one time
   int cuts = 0;      // seats also lose power
   int word = 0;      // operators may confirm a seat whose disks are true
+  int gone = 0;      // a restore may go back to before the member was made
   int founding = 0;  // all begin unsure
   int executes = 0;  // blocks are executed, also by replicas that have not locked them
   int spared = 0;    // restores begin once a seat has executed a block, and spare that seat
@@ -55,6 +56,7 @@ struct Rules {
   bool roll_call = true, enough_sure = true, all_others = true, first_answer = true, second_answer = true;
   bool joining = true, ladder = true, one_round = true, covering = true, checked_locks = true;
   bool passing_word = true, executing_first = true, by_sure = true, by_all = true;
+  bool standing_in = true, no_disk_left = true, stand_in_is_unsure = true;
 } rules;
 
 // For each height, one more than the view of its lock, or 0.
@@ -73,6 +75,7 @@ struct Call {
 
 struct Seat {
   u8 votes = 0, is_sure = 0, view = 0, executed = 0;
+  u8 is_unfit = 0;  // a process on an empty disk answers for the member, and does nothing else
   Locks locks{};
   Set prepared = 0;  // heights, by this process in this view
   Set reserved = 0;  // and by any whose log it has
@@ -187,6 +190,12 @@ void take_answers(const State& state, Seat& caller) {
   for (int other = 0; other < honest(); ++other) {
     if (!has(call.second_due, other)) continue;
     const Seat& peer = state.all[other];
+    if (peer.is_unfit) {
+      if (!rules.standing_in || (call.needs_sure && rules.stand_in_is_unsure)) continue;
+      call.first_due &= ~(1 << other);
+      call.second_due &= ~(1 << other);
+      continue;
+    }
     const bool is_below = peer.view < call.view || !rules.first_answer;
     if (is_below && (peer.is_sure || !call.needs_sure)) call.first_due &= ~(1 << other);
     is_hopeless = is_hopeless || peer.view > call.view || (has(call.first_due, other) && !is_below);
@@ -221,7 +230,7 @@ void stop(State& state, int index, bool is_restored) {
   seat.prepared = 0;
   seat.call = {};
   if (is_restored) {
-    seat.view = seat.executed = seat.reserved = 0;
+    seat.view = seat.executed = seat.reserved = seat.is_unfit = 0;
     seat.locks = {};
     seat.is_old = 1;
   }
@@ -280,10 +289,18 @@ void faults(const State& state, int index, auto step) {
   const Seat& self = state.all[index];
   if (size.faults > 0 && state.faults == size.faults) return;
   if (size.cuts) step("loses power", [&](State& next, Seat&) { stop(next, index, false); });
+  const auto stand_in = [&](bool is_restored) {
+    return [=](State& next, Seat& seat) {
+      stop(next, index, is_restored);
+      seat.is_unfit = 1;
+    };
+  };
+  if (!rules.no_disk_left) step("is called unfit while its disk is away", stand_in(false));
   if (count(state, [&](const Seat& one) { return one.is_old || &one == &self; }) > size.old) return;
   if (size.spared && (self.is_spared || count(state, [](const Seat& one) { return one.is_spared; }) == 0))
     return;
   step("is restored", [&](State& next, Seat&) { stop(next, index, true); });
+  if (size.gone) step("is restored to before its member was made", stand_in(true));
 }
 
 void ordering(const State& state, const Seat& self, auto step) {
@@ -344,7 +361,7 @@ bool all_come_to_vote(State state, unsigned present, unsigned sure) {
   }
   for (int index = 0; index < honest(); ++index) {
     Seat& caller = state.all[index];
-    bool votes = caller.votes || !has(present, index);
+    bool votes = caller.votes || caller.is_unfit || !has(present, index);
     for (Set others = 0; !votes && !has(others, honest()); ++others) {
       if ((others & ~present) != 0 ||
           (!is_enough(index, others, false) && ((others & ~sure) != 0 || !is_enough(index, others, true))))
@@ -372,11 +389,14 @@ const char* violation(const State& state) {
   if (state.began_epoch_twice) return "NO_EPOCH_IS_BEGUN_TWICE";
   if (!size.progress) return nullptr;
   unsigned sure = 0;
-  for (int index = 0; index < honest(); ++index) sure |= state.all[index].is_sure << index;
+  unsigned unfit = 0;
+  for (int index = 0; index < honest(); ++index) {
+    sure |= state.all[index].is_sure << index;
+    unfit |= state.all[index].is_unfit << index;
+  }
   for (unsigned present = 0; !has(present, honest()); ++present) {
-    const int number = std::popcount(present);
-    const bool must_serve =
-        number == honest() || (number >= quorum() && std::popcount(present & sure) > size.f);
+    const bool must_serve = std::popcount(present & ~unfit) >= quorum() &&
+                            (std::popcount(present) == honest() || std::popcount(present & sure) > size.f);
     if (must_serve && !all_come_to_vote(state, present, sure)) return "IT_WAITS_ONLY_WHEN_IT_MUST";
   }
   return nullptr;
@@ -434,6 +454,7 @@ void search() {
         if (seen.try_emplace(hash_of(next), Arrival{hash, description, index}).second) queue.push_back(next);
       };
       faults(state, index, step);
+      if (state.all[index].is_unfit) continue;
       ordering(state, state.all[index], step);
       if (!state.all[index].votes) roll_call(state, index, step);
     }
@@ -455,21 +476,16 @@ void read_argument(std::string_view argument) {
                                                     {"passing_word", &rules.passing_word},
                                                     {"executing_first", &rules.executing_first},
                                                     {"by_sure", &rules.by_sure},
-                                                    {"by_all", &rules.by_all}};
-  const std::map<std::string_view, int*> numbers{{"f", &size.f},
-                                                 {"hostile", &size.hostile},
-                                                 {"heights", &size.heights},
-                                                 {"depth", &size.depth},
-                                                 {"old", &size.old},
-                                                 {"faults", &size.faults},
-                                                 {"calls", &size.calls},
-                                                 {"cuts", &size.cuts},
-                                                 {"word", &size.word},
-                                                 {"founding", &size.founding},
-                                                 {"executes", &size.executes},
-                                                 {"spared", &size.spared},
-                                                 {"handover", &size.handover},
-                                                 {"progress", &size.progress}};
+                                                    {"by_all", &rules.by_all},
+                                                    {"standing_in", &rules.standing_in},
+                                                    {"no_disk_left", &rules.no_disk_left},
+                                                    {"stand_in_is_unsure", &rules.stand_in_is_unsure}};
+  const std::map<std::string_view, int*> numbers{
+      {"f", &size.f},           {"hostile", &size.hostile},   {"heights", &size.heights},
+      {"depth", &size.depth},   {"old", &size.old},           {"faults", &size.faults},
+      {"calls", &size.calls},   {"cuts", &size.cuts},         {"word", &size.word},
+      {"gone", &size.gone},     {"founding", &size.founding}, {"executes", &size.executes},
+      {"spared", &size.spared}, {"handover", &size.handover}, {"progress", &size.progress}};
   const std::string_view name = argument.substr(0, argument.find_first_of("=_"));
   const std::string_view value = argument.substr(name.size() + 1);
   if (name == "BREAK") {

@@ -9,4 +9,4 @@
 **Open.** Only a cure on paper was tried: counting such a replica as having answered. It may hold the only true lock, so that would bring W720 back.
 The stall needs more than f seats to reboot within the one period in which replicas of both releases run. The alarm and the guide name the step that ends it.
 
-**Test.** None yet. It needs the programs of both releases.
+**Test.** `test_two_upgraded_seats_reboot_beside_a_replica_that_knows_no_roll_call` is expected to fail. It needs the programs of both releases, so only `make soak` runs it.

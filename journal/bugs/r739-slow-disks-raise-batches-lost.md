@@ -18,7 +18,7 @@ So a long fetch of a large state raises no alarm either. Going through damaged c
 
 An honest replica whose read takes one minute is ended as hung. Without any limit, a faulty seat could claim the block, never send it, and so hide a real loss.
 We read every other alarm that leads to `recover` for the same mistake, and found [R975](r975-slow-witnesses-are-said-to-have-lost-votes.md).
-`seats_awaited` is raised by a seat that is merely slow after a restart. It calls nothing lost, but names `recover` as its last step.
+[R1121](r1121-a-slow-seat-leads-to-recover.md) is the same, in `seats_awaited` and `votes_lost`.
 
 **Cost.** In those three cases a real loss is named two minutes later. A replica that is restarted begins the first two waits again, so with leases under two minutes a faulty seat can keep the alarm off.
 

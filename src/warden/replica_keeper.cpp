@@ -53,6 +53,7 @@ void ReplicaKeeper::decide() {
                 [&](const ReplicaDisk& one) { return pool_.condition(one.disk) == Condition::wiped; });
   if (watch_.take_fork()) dispute_disks();
   follow_roster();
+  if (has_forgotten_incumbent() && has_stood_still_for(test_read_patience)) stand_in_for_incumbent();
   if (ReplicaDisk* incumbent = state_.replica(state_.seated)) {
     tend_incumbent(incumbent->disk);
   } else {
@@ -96,8 +97,7 @@ bool ReplicaKeeper::recall_forgotten_replicas(Duration max_lease) {
   return !forgotten.empty();
 }
 
-// It may fill the seat, so it is not made again, and its disk is kept like one that has. Its leases may have
-// begun at any time since the state.
+// It may fill the seat, so it is not made again.
 void ReplicaKeeper::recall(const CopyOwner& owner, Duration max_lease) {
   const LeaseTerms& terms = owner.lease->terms;
   ReplicaDisk* replica = state_.replica(terms.incarnation);
@@ -120,15 +120,38 @@ void ReplicaKeeper::recall(const CopyOwner& owner, Duration max_lease) {
       state_.rebuild->successor.reset();
     replica = &state_.replicas.emplace_back(ReplicaDisk{{terms.incarnation, *place}});
   }
-  Disk& disk = replica->disk;
-  if (std::exchange(disk.leased, true)) return;
+  if (replica->disk.leased) return;
+  take_as_seated(*replica, max_lease);
+  replica->first_key = owner.voter.first_key;
+  runtime_.warn("a witness has seen incarnation {} on {}, which the state lacks", terms.incarnation,
+                settings_.hosts[replica->disk.place.host].name);
+}
+
+// It gets no first start, and its disk is kept like one that has filled the seat. Its leases may have begun
+// at any time since the state.
+void ReplicaKeeper::take_as_seated(ReplicaDisk& replica, Duration max_lease) {
+  Disk& disk = replica.disk;
+  disk.leased = true;
   disk.created = disk.first_leased = std::min(state_.latest_lease_start, runtime_.now());
   disk.leased_until = runtime_.now() + max_lease;
   disk.leases_span = disk.leased_until - disk.first_leased;
-  replica->offered = replica->seated = true;
-  replica->first_key = owner.voter.first_key;
-  runtime_.warn("a witness has seen incarnation {} on {}, which the state lacks", terms.incarnation,
-                settings_.hosts[disk.place.host].name);
+  replica.offered = replica.seated = true;
+}
+
+// The other seats' roll call may need an answer from this one. Resumed on an empty disk, the member is unfit,
+// and says so. That must be true, so no host may be left that could have its disk.
+void ReplicaKeeper::stand_in_for_incumbent() {
+  for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
+    if (settings_.hosts[host].role == Role::replica && pool_.report(host) == nullptr) return;
+  }
+  if (!state_.strays.empty() || !leftovers(Role::replica).empty()) return;
+  const std::optional<Place> place = fresh_place();
+  if (!place) return;
+  const auto later = std::ranges::find_if(
+      state_.replicas, [&](const ReplicaDisk& one) { return one.disk.incarnation > state_.seated; });
+  take_as_seated(*state_.replicas.insert(later, ReplicaDisk{{state_.seated, *place}}), watch_.verifier().cluster().genesis().max_lease);
+  runtime_.warn("no host has the disk of incarnation {}: resuming it on an empty one on {}, unfit to vote",
+                state_.seated, settings_.hosts[place->host].name);
 }
 
 void ReplicaKeeper::begin_rebuild(std::string reason) {
@@ -466,8 +489,19 @@ bool ReplicaKeeper::claims_standstill() const {
   return report != nullptr && (report->disk.unfit_seats > faults_ || report->disk.missing_block);
 }
 
-bool ReplicaKeeper::has_stood_still() const {
-  return !watch_.has_read(test_read_) && runtime_.now() > test_read_asked_ + test_read_patience;
+// The replica may lie. A cluster that has stopped orders no read, and one that is merely idle does.
+bool ReplicaKeeper::has_stood_still_for(Duration length) const {
+  return !watch_.has_read(test_read_) && runtime_.now() > test_read_asked_ + length;
+}
+
+// The one that waits may be a successor or a predecessor, if the warden has not heard of a handover.
+const RollCallReport* ReplicaKeeper::call_that_awaits_seats() const {
+  const RollCallReport* found = nullptr;
+  WardenState::for_each_disk(state_, [&](const Disk& disk) {
+    const RollCallReport* call = overdue_roll_call(pool_.replica_report(disk));
+    if (found == nullptr && call != nullptr && call->names_a_seat()) found = call;
+  });
+  return found;
 }
 
 void ReplicaKeeper::describe_witnesses(const DiskReport& disk, std::vector<Alarm>& alarms) const {
@@ -505,7 +539,6 @@ void ReplicaKeeper::describe_witnesses(const DiskReport& disk, std::vector<Alarm
                    step)});
 }
 
-// The replica may lie. A cluster that has stopped orders no read, and one that is merely idle does.
 // It was seated in this warden's own term, so the state is an old one. No process is left to say "unfit".
 bool ReplicaKeeper::has_forgotten_incumbent() const {
   // It has no state yet, or has left the seat empty on purpose.
@@ -515,7 +548,7 @@ bool ReplicaKeeper::has_forgotten_incumbent() const {
 
 void ReplicaKeeper::check_claim_of_standstill() {
   const Time now = runtime_.now();
-  if (!claims_standstill() && !has_forgotten_incumbent()) return;
+  if (!claims_standstill() && !has_forgotten_incumbent() && call_that_awaits_seats() == nullptr) return;
   if (!watch_.has_read(test_read_) || now < test_read_asked_ + test_read_beat) return;
   test_read_ = watch_.read_ledger();
   test_read_asked_ = now;
@@ -563,13 +596,10 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
   const auto alarm = [&](const char* name, std::string detail) {
     status.alarms.push_back({name, std::move(detail)});
   };
-  // The one that waits may be a successor or a predecessor, if the warden has not heard of a handover.
-  bool is_awaiting = false;
-  WardenState::for_each_disk(state_, [&](const Disk& disk) {
-    const RollCallReport* call = overdue_roll_call(pool_.replica_report(disk));
-    if (call != nullptr && call->names_a_seat() && !std::exchange(is_awaiting, true))
-      add_roll_call_alarm(status.alarms, settings_.seat, *call);
-  });
+  const bool has_stood_still = has_stood_still_for(test_read_patience);
+  const bool is_more_than_slow = has_stood_still_for(slowest_answer);
+  if (const RollCallReport* call = call_that_awaits_seats())
+    add_roll_call_alarm(status.alarms, settings_.seat, *call, is_more_than_slow);
   // A new warden resumes its seat's replica among these.
   for (const Disk& stray : state_.strays) {
     const ReplicaReport* report = pool_.replica_report(stray);
@@ -589,16 +619,15 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
         alarm("disk_damaged",
               fmt::format("{} of the replica's files are damaged or unreadable", disk.bad_files));
       describe_witnesses(disk, status.alarms);
-      const bool may_be_slow =
-          awaits_peers(report->observations, faults_) && now < test_read_asked_ + slowest_answer;
-      if (disk.missing_block && has_stood_still() && !may_be_slow) {
+      const bool may_be_slow = awaits_peers(report->observations, faults_) && !is_more_than_slow;
+      if (disk.missing_block && has_stood_still && !may_be_slow) {
         alarm("batches_lost",
               fmt::format("the cluster has stopped: no replica that answers has all of block {}, or "
                           "can prove it. If that lasts with every seat up, wipe nothing, and put a true "
                           "disk back, or run `keelhold recover` on all seats' disks",
                           *disk.missing_block));
       }
-      if (disk.unfit_seats > faults_ && has_stood_still()) {
+      if (disk.unfit_seats > faults_ && has_stood_still) {
         alarm("votes_lost",
               fmt::format("the cluster has stopped: {} seats have lost votes, and it bears {}. Wipe nothing, "
                           "and put a true disk back, or run `keelhold recover` on all seats' disks",
@@ -609,10 +638,11 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
   if (has_forgotten_incumbent()) {
     alarm("replica_faulty",
           fmt::format("the warden has no disk of incarnation {}, which fills the seat", state_.seated));
-    if (has_stood_still())
+    if (is_more_than_slow)
       alarm("votes_lost",
-            "the cluster has stopped, and this seat's votes are lost with its warden's latest state. If that "
-            "lasts with every seat up, wipe nothing, and run `keelhold recover` on all seats' disks");
+            "the cluster has stopped, and this seat's votes are lost with its warden's latest state. Wipe "
+            "nothing, bring back every host, and first do as any seats_awaited says. If the cluster stays "
+            "stopped, run `keelhold recover` on all seats' disks");
   }
   for (const ReplicaDisk& replica : state_.replicas) {
     if (!replica.passed_by || now < replica.passed_at + schedule_.slack()) continue;

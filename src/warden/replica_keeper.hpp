@@ -31,6 +31,8 @@ class ReplicaKeeper : Keeper {
 
  private:
   void recall(const CopyOwner& owner, Duration max_lease);
+  void take_as_seated(ReplicaDisk& replica, Duration max_lease);
+  void stand_in_for_incumbent();
   void dispute_disks();
   void follow_roster();
   void tend_incumbent(Disk& incumbent);
@@ -49,7 +51,8 @@ class ReplicaKeeper : Keeper {
   void tend_abandoned();
   bool has_drained(Rebuild& rebuild);
   bool claims_standstill() const;
-  bool has_stood_still() const;
+  bool has_stood_still_for(Duration length) const;
+  const RollCallReport* call_that_awaits_seats() const;
   void describe_witnesses(const DiskReport& disk, std::vector<Alarm>& alarms) const;
   bool has_forgotten_incumbent() const;
   void check_claim_of_standstill();

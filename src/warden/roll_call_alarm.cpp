@@ -23,7 +23,7 @@ const RollCallReport* overdue_roll_call(const ReplicaReport* report) {
   return call && call->waited > patience ? &*call : nullptr;
 }
 
-void add_roll_call_alarm(std::vector<Alarm>& alarms, Seat own, const RollCallReport& call) {
+void add_roll_call_alarm(std::vector<Alarm>& alarms, Seat own, const RollCallReport& call, bool is_more_than_slow) {
   std::string detail = call.is_restored
                            ? "the replica has forgotten votes, since its seat was restored or set back"
                            : "the replica cannot tell whether its seat was restored from a snapshot";
@@ -37,8 +37,8 @@ void add_roll_call_alarm(std::vector<Alarm>& alarms, Seat own, const RollCallRep
                                    "and no machine of this seat has been restored or set back, run `keelhold "
                                    "confirm-disks --seat {}`",
                                    own);
-  detail +=
-      ". If the cluster stays stopped once every such seat has done so, run `keelhold recover` on all seats' "
+  if (is_more_than_slow)
+    detail += ". If the cluster stays stopped once every such seat has done so, run `keelhold recover` on all seats' "
       "disks";
   alarms.push_back({"seats_awaited", std::move(detail)});
 }

@@ -5,9 +5,15 @@ import time
 import pytest
 from test_old_disks import Site, stop_for_a_copy
 
-from harness import paused, wait_until
+from harness import KEELHOLD, Cluster, paused, wait_until
+from harness.fixtures import needs_release, release_at
+from harness.known_bug import expect, known_bug
+from harness.programs import run
+from harness.waiting import PATIENCE_S
 
 SEVEN = pytest.param(7, marks=pytest.mark.soak)
+# No alarm names `recover` until the cluster has stood still for this long.
+SLOWEST_ANSWER_S = 120
 
 
 def snapshot(site, groups):
@@ -19,6 +25,10 @@ def snapshot(site, groups):
 
 def answers_within(cluster, seconds):
     return "balance" in cluster.json("balance", 0, "--gateway", cluster.shape.spare_gateway(0), "--timeout", seconds, check=False)
+
+
+def alarm_says(cluster, *words):
+    return any(all(word in alarm["detail"] for word in words) for seat in cluster.seats() for alarm in seat["alarms"])
 
 
 @pytest.mark.parametrize("replicas", [4, SEVEN])
@@ -39,10 +49,10 @@ def test_2f_restored_seats_wait_for_the_true_ones(new_cluster, request, replicas
 
     # One seat's word proves no block, and its locks hold only the last eight.
     site.boot(site.machines(*true))
-    wait_until("an alarm names the step", lambda: any(
-        f"blocks at seat {true[0]}" in alarm["detail"] and "keelhold recover" in alarm["detail"]
-        for seat in cluster.seats() for alarm in seat["alarms"]))
+    wait_until("an alarm names the seat", lambda: alarm_says(cluster, f"blocks at seat {true[0]}"))
     load.finish(all_answered=False)
+    wait_until("it names the step", lambda: alarm_says(cluster, f"blocks at seat {true[0]}", "keelhold recover"),
+               SLOWEST_ANSWER_S + PATIENCE_S, interval_s=2)
     site.power_off(site.machines(*range(replicas)))
     plan = cluster.dir / "cluster.toml"
     plan.write_text(plan.read_text().replace("one_machine = false", "one_machine = true"))
@@ -77,3 +87,60 @@ def test_f_restored_seats_catch_up_unaided(new_cluster, request, replicas, gap_s
     load.finish()
     cluster.wait_until_whole()
     cluster.verify()
+
+
+@pytest.mark.soak
+def test_a_seat_from_before_its_rebuilds_holds_up_nobody_after_a_power_cut(cluster, request):
+    """G1019. Its warden has no disk of the replica that the others wait for."""
+    site = Site(cluster, request)
+    load = cluster.start_load()
+    (restore,) = snapshot(site, [site.machines(0)])
+    for _ in range(2):
+        cluster.rebuild(0)
+        wait_until("its predecessor is wiped", lambda: not cluster.seat(0)["kept"])
+    site.power_off(everything := site.machines(0, 1, 2, 3))
+    restore()
+    site.boot(everything)
+    cluster.wait_for_progress()
+    cluster.wait_until_whole()
+    load.finish()
+    cluster.verify()
+
+
+class FoundedBeforeTheRollCall(Cluster):
+    def run(self, command, *arguments, **options):
+        if command == "up":
+            return run(release_at("155ac875"), [command, "--dir", self.dir, *arguments], check=True)
+        return super().run(command, *arguments, **options)
+
+
+@needs_release
+@known_bug("G940")
+def test_two_upgraded_seats_reboot_beside_a_replica_that_knows_no_roll_call(new_cluster, request):
+    cluster = new_cluster(FoundedBeforeTheRollCall)
+    site = Site(cluster, request)
+    load = cluster.start_load()
+
+    def speaks(seat):
+        return (cluster.seat(seat).get("release") or {}).get("newest_version", 0)
+
+    old = speaks(2)
+    # Only so that seat 2 is the last to be rebuilt.
+    with paused([cluster.warden(2)]):
+        cluster.run("admin", "approve-images", "--images", KEELHOLD.parent.parent / "images")
+        for seat in (0, 1):
+            while speaks(seat) <= old:
+                cluster.rebuild(seat)
+        cluster.wait_for_progress()
+        site.power_off(site.machines(0, 1))
+    site.boot(site.machines(0, 1))
+
+    served_unaided = answers_within(cluster, 30)
+    if not served_unaided:
+        wait_until("the alarm names the step", lambda: alarm_says(cluster, "heard from seat 2", "confirm-disks --seat 0"))
+        cluster.run("confirm-disks", "--seat", 0)
+    cluster.wait_for_progress()
+    load.finish()
+    cluster.wait_until_whole()
+    cluster.verify()
+    expect(served_unaided, "every seat is up, and nothing is answered")

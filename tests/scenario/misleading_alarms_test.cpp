@@ -12,8 +12,6 @@ class MisleadingAlarms : public StoreScenario {
       for (Seat seat = 0; seat < 4; ++seat) {
         if (machines(seat).warden() == nullptr) continue;
         for (const Alarm& alarm : status(seat).alarms) {
-          // It says only that a seat has not answered yet, and calls nothing lost.
-          if (alarm.name == "seats_awaited") continue;
           if (alarm.detail.find("keelhold recover") != std::string::npos) return true;
         }
       }
@@ -107,6 +105,24 @@ TEST_F(MisleadingAlarms, WitnessesThatAreSlowToAnswerAreNotSaidToHaveLostTheVote
   }
   EXPECT_FALSE(leads_to_recover_within(15s));
   EXPECT_TRUE(settles());
+}
+
+TEST_F(MisleadingAlarms, ASeatThatIsSlowToStartLeadsNobodyToRecover) {
+  begin();
+  for (const auto& seat : world().seats) seat->cut_power();
+  machines(3).incumbent().value().disk().reading_time = 25s;
+  for (const auto& seat : world().seats) seat->boot();
+  EXPECT_FALSE(leads_to_recover_within(20s));
+  EXPECT_TRUE(machines(0).awaits_seats());
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(MisleadingAlarms, ASeatThatNeverComesBackDoesInTheEnd) {
+  begin();
+  for (const auto& seat : world().seats) seat->cut_power();
+  for (const Seat seat : {0, 1, 2}) machines(seat).boot();
+  EXPECT_FALSE(leads_to_recover_within(2min));
+  EXPECT_TRUE(leads_to_recover_within(20s));
 }
 
 TEST_F(MisleadingAlarms, AClockThatStopsRebuildsIsNamed) {

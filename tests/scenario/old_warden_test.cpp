@@ -363,11 +363,13 @@ TEST_F(ForgottenSuccessor, RaisesAnAlarmWhileTheClusterStandsStill) {
   loses_copies_too = true;
   ASSERT_NO_FATAL_FAILURE(roll_back(false));
   for (const Seat seat : {0, 2}) machines(seat).boot();
-  EXPECT_TRUE(eventually([&] { return has_alarm(1, "replica_faulty") && has_alarm(1, "votes_lost"); }, 25s));
+  const auto all_say_so = [&] {
+    return has_alarm(1, "replica_faulty") && machines(0).awaits_seats() && machines(2).awaits_seats();
+  };
+  EXPECT_TRUE(eventually(all_say_so, 25s));
+  EXPECT_FALSE(has_alarm(1, "votes_lost")) << "one seat's lost votes need no `recover`";
   machines(3).boot();
-  ASSERT_TRUE(waits_for_the_word({0, 2, 3}));
-  EXPECT_TRUE(eventually(
-      [&] { return seated(1) > voter && !has_alarm(1, "replica_faulty") && !has_alarm(1, "votes_lost"); }));
+  EXPECT_TRUE(eventually([&] { return seated(1) > voter && !has_alarm(1, "replica_faulty"); }));
 }
 
 // A first start would take the empty disk for its own.

@@ -99,11 +99,91 @@ TEST_F(RestoredSeats, OneFromBeforeItsRebuildHoldsUpNobodyAfterAPowerCut) {
   cut_all_power_and_restore();
   for (const auto& seat : world().seats) seat->boot();
   pay();
+  EXPECT_TRUE(is_answered_within(30s));
+  ASSERT_TRUE(eventually([&] { return machines(1).is_voting(); }));
+  silence(2);
+  EXPECT_TRUE(settles());
+}
+
+// Seat 1 is restored, but for the host of its replica. Only that host's record names the replica's disk.
+class ForgottenMember : public RestoredSeats {
+ protected:
+  void restore_all_but_its_host() {
+    begin();
+    ASSERT_TRUE(settles());
+    back_up_seat(1);
+    for (int count = 0; count < 2; ++count) {
+      const Incarnation before = seated(1);
+      rebuild(1);
+      ASSERT_TRUE(eventually([&] { return seated(1) > before && machines(1).is_voting(); }));
+      stage().run_for(3s);
+    }
+    its_host = machines(1).incumbent().value().host;
+    const MachineSnapshot latest = its_host->snapshot();
+    cut_all_power_and_restore();
+    latest.restore();
+    for (const Seat seat : {0, 2, 3}) machines(seat).boot();
+    pay();
+  }
+
+  bool raises(std::string_view name) {
+    return machines(1).has_alarm([&](const Alarm& alarm) { return alarm.name == name; });
+  }
+
+  Host* its_host = nullptr;
+};
+
+TEST_F(ForgottenMember, IsNotCalledUnfitWhileAHostThatMayHaveItsDiskIsAway) {
+  ASSERT_NO_FATAL_FAILURE(restore_all_but_its_host());
+  machines(1).boot_all_but(*its_host);
+  EXPECT_FALSE(is_answered_within(30s));
+  ASSERT_TRUE(waits_for_the_word({0, 2}));
+  EXPECT_TRUE(is_answered_within(5s));
+}
+
+TEST_F(ForgottenMember, NorWhileAHostHasAnUnknownDisk) {
+  ASSERT_NO_FATAL_FAILURE(restore_all_but_its_host());
+  its_host->lose_record();
+  machines(1).boot();
+  EXPECT_FALSE(is_answered_within(30s));
+  EXPECT_TRUE(raises("unknown_disk"));
+  EXPECT_FALSE(raises("votes_lost")) << "the others may merely be slow";
+  EXPECT_TRUE(eventually([&] { return raises("votes_lost"); }, 2min));
+  ASSERT_TRUE(waits_for_the_word({0, 2}));
+  EXPECT_TRUE(is_answered_within(5s));
+  EXPECT_TRUE(eventually([&] { return !raises("votes_lost"); }, 2s));
+}
+
+TEST_F(ForgottenMember, WhoseHostAloneIsTrueHoldsUpNobodyAfterAPowerCut) {
+  ASSERT_NO_FATAL_FAILURE(restore_all_but_its_host());
+  machines(1).boot();
   {
-    const KnownBug known("G1019");
+    const KnownBug known("G1120");
     EXPECT_TRUE(is_answered_within(30s));
   }
   ASSERT_TRUE(waits_for_the_word({0, 2}));
+  EXPECT_TRUE(settles());
+}
+
+// The member that answers for seat 1 has nothing to show, so the other two must still wait for seat 2.
+TEST_F(RestoredSeats, OneThatHasLostItsMemberVouchesForNobody) {
+  begin();
+  ASSERT_TRUE(settles());
+  back_up_seat(1);
+  rebuild(1);
+  ASSERT_TRUE(eventually([&] { return seated(1) > first_incarnation; }));
+  ASSERT_TRUE(settles());
+  stage().run_for(2s);
+  back_up_seat(0);
+  ASSERT_NO_FATAL_FAILURE(confirm_without(3));
+  cut_all_power_and_restore();
+  heal();
+  for (const Seat seat : {0, 1, 3}) machines(seat).boot();
+  member().read(0);
+  EXPECT_FALSE(is_answered_within(30s));
+  ASSERT_TRUE(machines(1).incumbent());
+  EXPECT_EQ(report(1).phase, ReplicaPhase::unfit);
+  machines(2).boot();
   EXPECT_TRUE(settles());
 }
 

@@ -1,6 +1,5 @@
 #include "consensus/view_change.hpp"
 #include "protocol/limits.hpp"
-#include "scenario/prompt_word.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/mutation.hpp"
 
@@ -26,6 +25,12 @@ PeerMessage rival_of(Proposal proposal, const Cluster& cluster, const Identity& 
   PeerMessage message = OrderingMessage(std::move(proposal));
   sign_again(message, cluster, leader);
   return message;
+}
+
+// For after the wait for an alarm, when the first block's date is too old for anybody to prepare it.
+PeerMessage later_rival_of(Proposal proposal, const Stage& stage, const Identity& leader) {
+  proposal.block.time = stage.now();
+  return rival_of(std::move(proposal), stage.cluster(), leader);
 }
 
 TEST_F(ViewChanges, ASilentLeaderIsReplaced) {
@@ -385,14 +390,17 @@ TEST_F(ViewChanges, AReplicaThatCrashesBetweenVoteAndSendPreparesNoRival) {
   leader.hooks.send_to_peer = [](PeerId, const PeerMessage&) {};
   restart({1, 3});
   heal();
-  ASSERT_EQ(give_the_word_at_once(world()), (std::set<Seat>{1, 3}));
+  drop([](Seat, Seat, const PeerMessage& message) { return is<Progress>(message); });
+  ASSERT_TRUE(waits_for_the_word({1, 3}));
   ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && machines(3).is_voting(); }));
   ASSERT_EQ(report(1).view, first.view);
 
-  leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));
+  leader.node().send(leader.node().peers(), later_rival_of(first, stage(), leader.identity()));
   // Seat 2 never saw the first, and takes the rival. The watch sees to it that seat 1 does not.
   const Ballot taken = next_from<Prepare>(2).value().ballot;
   EXPECT_EQ(std::pair(taken.view, taken.height), std::pair(first.view, first.block.height));
+  stage().run_for(100ms);
+  heal();
   EXPECT_TRUE(settles());
 }
 
@@ -416,14 +424,14 @@ TEST_F(ViewChanges, NorDoesOneThatHasCaughtUpSince) {
   restart({1, 3});
   heal();
   drop([](Seat, Seat, const PeerMessage& message) { return is<Progress>(message); });
-  ASSERT_EQ(give_the_word_at_once(world()), (std::set<Seat>{1, 3}));
+  ASSERT_TRUE(waits_for_the_word({1, 3}));
   ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && report(1).executed == missed; }));
 
-  leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));
+  leader.node().send(leader.node().peers(), later_rival_of(first, stage(), leader.identity()));
   EXPECT_EQ(next_from<Prepare>(2).value().ballot.height, first.block.height);
   Proposal far = first;
   far.block.height = missed + limits::pipeline_depth;
-  leader.node().send(leader.node().peers(), rival_of(far, stage().cluster(), leader.identity()));
+  leader.node().send(leader.node().peers(), later_rival_of(far, stage(), leader.identity()));
   EXPECT_EQ(next_from<Prepare>(1).value().ballot.height, far.block.height);
   stage().run_for(100ms);
   heal();
@@ -451,10 +459,10 @@ TEST_F(ViewChanges, AReplicaWhoseReplayStopsShortOfItsEpochPreparesNoRival) {
   ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
   disk.repair();
   ASSERT_TRUE(eventually([&] { return report(1).epoch == first.block.epoch; }));
-  ASSERT_EQ(give_the_word_at_once(world()), (std::set<Seat>{1}));
+  ASSERT_TRUE(waits_for_the_word({1}));
   stage().run_for(200ms);
 
-  leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));
+  leader.node().send(leader.node().peers(), later_rival_of(first, stage(), leader.identity()));
   stage().on_send = [&](const FakeNode& from, const PeerMessage& message) {
     const Prepare* vote = as<Prepare>(message);
     if (vote == nullptr || from.lease().terms.seat != 1) return;

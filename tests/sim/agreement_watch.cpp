@@ -53,8 +53,13 @@ void AgreementWatch::note_restored(Seat seat, Incarnation incarnation) {
   const Voter voter{seat, incarnation};
   std::erase_if(committed_, [&](const auto& one) { return one.first.first == voter; });
   restored_.insert(voter);
-  // The seat's warden may forget the successors that it gave up, and use their numbers again.
-  std::erase_if(wiped_, [&](const Voter& one) { return one.first == seat && one.second > seated(seat); });
+  for (const Voter& one : wiped_) {
+    if (one.first == seat && one.second > seated(seat)) forgotten_.insert(one);
+  }
+}
+
+void AgreementWatch::note_made(Seat seat, Incarnation incarnation) {
+  if (forgotten_.erase({seat, incarnation}) > 0) wiped_.erase({seat, incarnation});
 }
 
 void AgreementWatch::note_wiped(Seat seat, Incarnation incarnation) {

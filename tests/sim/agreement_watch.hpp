@@ -33,6 +33,8 @@ class AgreementWatch {
   void note_spoiled(Seat seat, Incarnation incarnation) { forgetful_.insert({seat, incarnation}); }
   // Its disk is set back, perhaps to before it was made. It may lack locks, but must still never vote twice.
   void note_restored(Seat seat, Incarnation incarnation);
+  // A restored warden may use the number of a successor again that it had given up and wiped.
+  void note_made(Seat seat, Incarnation incarnation);
   // Rule 3: from now on the incarnation must never fill its seat.
   void note_wiped(Seat seat, Incarnation incarnation);
   std::function<void(Seat, Incarnation)> on_wiped;
@@ -72,6 +74,7 @@ class AgreementWatch {
   std::set<PublicKey> stolen_;
   std::set<Voter> forgetful_;
   std::set<Voter> wiped_;
+  std::set<Voter> forgotten_;  // wiped, never seated, and then their seat was restored
   std::set<Voter> restored_;  // until they vote again, their disks have nothing that a wipe could lose
   std::map<Height, BlockHeader> headers_;
   std::map<Epoch, Roster> rosters_;

@@ -237,6 +237,8 @@ void Host::launch(Bay bay, const Grant& grant) {
   Slot& slot = slots_[bay];
   if (slot.disk.last_lease && role_ == Role::replica) stage_.count("replicas resumed");
   slot.disk.last_lease = grant.lease;
+  if (grant.first_start && role_ == Role::replica)
+    stage_.watch.note_made(grant.lease.terms.seat, grant.lease.terms.incarnation);
   if (slot.disk.forged) {
     stage_.watch.note_stolen(grant.lease);
     stage_.count("replicas resumed on forged disks");

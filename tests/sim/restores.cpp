@@ -37,6 +37,15 @@ bool add_flags(const std::string& refusal, Seat seats, SalvageOrders& orders) {
   return orders.trusted.has_value();
 }
 
+// Restored machine by machine, a seat may have a disk that its warden does not know, or too few copies of its
+// member's votes. That member may not be called unfit, so nobody answers a roll call there.
+bool cannot_answer(const SeatMachines& seat) {
+  if (seat.has_alarm([](const Alarm& alarm) { return alarm.name == "unknown_disk"; })) return true;
+  const std::optional<SeatMachines::Room> room = seat.incumbent();
+  Process* process = room ? room->process() : nullptr;
+  return process != nullptr && process->replica()->report().disk.lacks_copies && seat.lacks_copies();
+}
+
 }  // namespace
 
 Plan draw_restores_plan(u64 seed) {
@@ -79,13 +88,10 @@ void Restores::calm() {
   confirm_true_seats_later();
 }
 
-// A restore may take away a seat's member, or its witnesses' copies. Nobody then answers a roll call there.
 void Restores::confirm_true_seats_later() {
   stage_.scheduler.after(operators_pause, [this] {
     confirm_true_seats_later();
-    if (std::ranges::all_of(world_.seats,
-                            [](const auto& seat) { return seat->incumbent() && !seat->lacks_copies(); }))
-      return;
+    if (std::ranges::none_of(world_.seats, [](const auto& seat) { return cannot_answer(*seat); })) return;
     for (const auto& seat : world_.seats) {
       if (!old_.contains(seat->seat())) seat->confirm_disks_if_asked();
     }

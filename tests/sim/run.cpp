@@ -256,13 +256,8 @@ RunResult run_restores(u64 seed, Verbosity verbosity) {
     restores.recover();
   } else {
     expect(world, "a request is unanswered", step, serves);
-    // Agents from different snapshots may agree on no state. The runbook then has the warden replaced.
-    const auto votes_or_pages = [](const auto& seat) {
-      return seat->is_voting() ||
-             seat->has_alarm([](const Alarm& alarm) { return alarm.name == "state_unwitnessed"; });
-    };
     expect(world, "a seat does not vote again", rebuild_limit,
-           [&] { return std::ranges::all_of(world.seats, votes_or_pages); });
+           [&] { return std::ranges::all_of(world.seats, &SeatMachines::is_voting); });
     const auto checked = read_journal(stage, history_limit).and_then([&](const std::vector<Entry>& journal) {
       return check_record(world.plan.shape.opening, world.record, journal);
     });

@@ -32,10 +32,15 @@ def archive_of(name):
     return FOLDERS[format_of(name)] / f"{name.removeprefix('2-')}.tar.xz"
 
 
-def release_of(name):
-    """The program that wrote the fixture, if KEELHOLD_RELEASE names the directory that scripts/build-releases filled."""
+def release_at(commit):
+    """That release's program, if KEELHOLD_RELEASE names the directory that scripts/build-releases filled."""
     releases = os.environ.get("KEELHOLD_RELEASE")
-    return releases and Path(releases).resolve() / COMMITS[format_of(name)] / "build" / "bin" / "keelhold"
+    return releases and Path(releases).resolve() / commit / "build" / "bin" / "keelhold"
+
+
+def release_of(name):
+    """The program that wrote the fixture."""
+    return release_at(COMMITS[format_of(name)])
 
 
 def needs_release(test):
