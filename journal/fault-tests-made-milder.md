@@ -18,7 +18,8 @@ The unit tests of the ledger, the audit and the codec, and the deleted mutants, 
 | The vault tests' world | Its `recovery` entries, which had outgrown the one size that it assumed | **Restored** as `RecoveredHistory.*`, with leaps at a segment's end, start and middle. The other vault tests still have none |
 | `DoorAttacks` | Disabled at 4 and 7 seats | **Enabled,** with the same limits |
 | The recovery drills, d7bfae6a | Excused seats whose disks were rolled back | Restored already. `recover` reads witnesses, and no rollback excuses Complete |
-| `tests/sim/outages.cpp` | Operators confirm disks in outages that the cluster had to survive unaided | **Weaker, and not mended here.** At 155ac875 it hides [G880](bugs/g880-a-witness-that-never-had-a-copy.md) |
+| `tests/sim/outages.cpp` | Operators confirm disks in outages that the cluster had to survive unaided | **Restored:** nobody helps within the limit. A run that misses it, and has more than f seats out only because of [G880](bugs/g880-a-witness-that-never-had-a-copy.md), is counted as an expected failure. Only then is the word given, once its alarm asks, and no host is replaced. Run: 4 of 486 seeds with outages end so |
+| The watch of wipes, 0e05d902 | Any restore of a seat lifted the ban on seating every successor that it had wiped | **Narrowed:** the ban on a number is lifted only when the restored warden uses it for a new disk |
 
 No restored test failed, so none led to a change in the product.
 

@@ -9,7 +9,7 @@ The replica comes back to one copy, a dead witness, and witnesses that have noth
 
 The simulator counted such a seat as sound, since it had lost only one host. And replacing that host did not end the wait: only `recover` did ([G686](g686-replacing-dead-witnesses-does-not-end-the-stall.md)).
 
-**Fix.** G686's: the operators replace the host, and `keelhold confirm-disks` ends the wait. The simulator now takes those steps, but only for a seat whose live witnesses' files have fewer than two copies, and only while more than f seats are out. Every check and limit after that is unchanged.
+**Open,** as [G880](g880-a-witness-that-never-had-a-copy.md). `keelhold confirm-disks` ends the wait. The simulator first took that step early, which hid the stall. It now lets such a run miss its limit, counts it as an expected failure, and only then gives the word. Every check and limit after that is unchanged.
 
 **Rejected.**
 - Not drawing such faults. That would leave the way out untested.

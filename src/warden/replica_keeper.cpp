@@ -19,6 +19,8 @@ constexpr Duration least_ready_limit = 15s;
 constexpr Duration segments_patience = 5s;
 // For any new block, before an abandoned successor is resumed.
 constexpr Duration standstill_patience = 10s;
+// For the other seats to answer a roll call.
+constexpr Duration roll_call_patience = 5s;
 // For a replica that is behind to get any further.
 constexpr Duration lag_patience = 10s;
 // A warden that has not looked for this long may have stood still itself.
@@ -61,6 +63,7 @@ void ReplicaKeeper::decide() {
   }
   if (state_.rebuild) advance_rebuild(*state_.rebuild);
   tend_abandoned();
+  watch_roll_call();
   check_claim_of_standstill();
   for (ReplicaDisk& replica : state_.replicas) {
     if (replica.disk.is_ordered_to<Wipe>()) {
@@ -149,7 +152,8 @@ void ReplicaKeeper::stand_in_for_incumbent() {
   if (!place) return;
   const auto later = std::ranges::find_if(
       state_.replicas, [&](const ReplicaDisk& one) { return one.disk.incarnation > state_.seated; });
-  take_as_seated(*state_.replicas.insert(later, ReplicaDisk{{state_.seated, *place}}), watch_.verifier().cluster().genesis().max_lease);
+  take_as_seated(*state_.replicas.insert(later, ReplicaDisk{{state_.seated, *place}}),
+                 watch_.verifier().cluster().genesis().max_lease);
   runtime_.warn("no host has the disk of incarnation {}: resuming it on an empty one on {}, unfit to vote",
                 state_.seated, settings_.hosts[place->host].name);
 }
@@ -211,7 +215,7 @@ void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
   constexpr Duration view_change_patience = 5s;
   const RollCallReport* call = report != nullptr && report->disk.roll_call.value ? &*report->disk.roll_call.value : nullptr;
   if (call == nullptr || call->names_a_seat()) roll_answered_ = now;
-  if (overdue_roll_call(report) != nullptr && now > roll_answered_ + view_change_patience)
+  if (call != nullptr && call->waited > roll_call_patience && now > roll_answered_ + view_change_patience)
     begin_rebuild("the others do not change view for its roll call");
   if (state_.awaits_first_vote && report != nullptr && report->phase == ReplicaPhase::voting) {
     state_.awaits_first_vote = false;
@@ -498,10 +502,30 @@ bool ReplicaKeeper::has_stood_still_for(Duration length) const {
 const RollCallReport* ReplicaKeeper::call_that_awaits_seats() const {
   const RollCallReport* found = nullptr;
   WardenState::for_each_disk(state_, [&](const Disk& disk) {
-    const RollCallReport* call = overdue_roll_call(pool_.replica_report(disk));
-    if (found == nullptr && call != nullptr && call->names_a_seat()) found = call;
+    const ReplicaReport* report = pool_.replica_report(disk);
+    if (found != nullptr || report == nullptr) return;
+    const std::optional<RollCallReport>& call = report->disk.roll_call.value;
+    if (call && call->names_a_seat()) found = &*call;
   });
   return found;
+}
+
+// With short leases and slow disks, no one process may last until its own call is overdue.
+void ReplicaKeeper::watch_roll_call() {
+  const ReplicaDisk* incumbent = state_.replica(state_.seated);
+  const ReplicaReport* report = incumbent != nullptr ? pool_.replica_report(incumbent->disk) : nullptr;
+  if (call_that_awaits_seats() != nullptr) {
+    awaits_seats_since_ = std::min(awaits_seats_since_, runtime_.now());
+  } else if (report != nullptr && report->phase == ReplicaPhase::voting) {
+    awaits_seats_since_ = never;
+  }
+}
+
+const RollCallReport* ReplicaKeeper::overdue_call() const {
+  const RollCallReport* call = call_that_awaits_seats();
+  const bool is_overdue = call != nullptr && (call->waited > roll_call_patience ||
+                                              awaits_seats_since_ < runtime_.now() - roll_call_patience);
+  return is_overdue ? call : nullptr;
 }
 
 void ReplicaKeeper::describe_witnesses(const DiskReport& disk, std::vector<Alarm>& alarms) const {
@@ -548,7 +572,7 @@ bool ReplicaKeeper::has_forgotten_incumbent() const {
 
 void ReplicaKeeper::check_claim_of_standstill() {
   const Time now = runtime_.now();
-  if (!claims_standstill() && !has_forgotten_incumbent() && call_that_awaits_seats() == nullptr) return;
+  if (!claims_standstill() && !has_forgotten_incumbent() && overdue_call() == nullptr) return;
   if (!watch_.has_read(test_read_) || now < test_read_asked_ + test_read_beat) return;
   test_read_ = watch_.read_ledger();
   test_read_asked_ = now;
@@ -598,7 +622,7 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
   };
   const bool has_stood_still = has_stood_still_for(test_read_patience);
   const bool is_more_than_slow = has_stood_still_for(slowest_answer);
-  if (const RollCallReport* call = call_that_awaits_seats())
+  if (const RollCallReport* call = overdue_call())
     add_roll_call_alarm(status.alarms, settings_.seat, *call, is_more_than_slow);
   // A new warden resumes its seat's replica among these.
   for (const Disk& stray : state_.strays) {

@@ -53,6 +53,8 @@ class ReplicaKeeper : Keeper {
   bool claims_standstill() const;
   bool has_stood_still_for(Duration length) const;
   const RollCallReport* call_that_awaits_seats() const;
+  void watch_roll_call();
+  const RollCallReport* overdue_call() const;
   void describe_witnesses(const DiskReport& disk, std::vector<Alarm>& alarms) const;
   bool has_forgotten_incumbent() const;
   void check_claim_of_standstill();
@@ -71,6 +73,7 @@ class ReplicaKeeper : Keeper {
   bool has_tried_incumbent_ = false;  // it has run, or been resumed, since this warden started
   Time abandoned_starting_;           // when an abandoned successor last was
   Time roll_answered_;                // since when its roll call has lacked only a change of view
+  Time awaits_seats_since_ = never;   // in any process since the seat last voted
   std::optional<Height> must_reach_;  // attested when the successor was started, or first after that
 
   // How far the incumbent has come, while that is short of the attested header.

@@ -7,8 +7,6 @@
 namespace keelhold {
 namespace {
 
-constexpr Duration patience = 5s;
-
 // The list is a replica's, and may be of any length.
 std::string names_of(std::span<const Seat> seats) {
   return fmt::format("seat {}",
@@ -17,13 +15,8 @@ std::string names_of(std::span<const Seat> seats) {
 
 }  // namespace
 
-const RollCallReport* overdue_roll_call(const ReplicaReport* report) {
-  if (report == nullptr) return nullptr;
-  const std::optional<RollCallReport>& call = report->disk.roll_call.value;
-  return call && call->waited > patience ? &*call : nullptr;
-}
-
-void add_roll_call_alarm(std::vector<Alarm>& alarms, Seat own, const RollCallReport& call, bool is_more_than_slow) {
+void add_roll_call_alarm(std::vector<Alarm>& alarms, Seat own, const RollCallReport& call,
+                         bool is_more_than_slow) {
   std::string detail = call.is_restored
                            ? "the replica has forgotten votes, since its seat was restored or set back"
                            : "the replica cannot tell whether its seat was restored from a snapshot";
@@ -38,8 +31,10 @@ void add_roll_call_alarm(std::vector<Alarm>& alarms, Seat own, const RollCallRep
                                    "confirm-disks --seat {}`",
                                    own);
   if (is_more_than_slow)
-    detail += ". If the cluster stays stopped once every such seat has done so, run `keelhold recover` on all seats' "
-      "disks";
+    detail +=
+        ". If the cluster stays stopped once every such seat has done so, run `keelhold recover` on all "
+        "seats' "
+        "disks";
   alarms.push_back({"seats_awaited", std::move(detail)});
 }
 

@@ -65,11 +65,12 @@ bool StateStore::on_report(HostId host, const WardenRecord& record) {
   witness.wardens = verifier_.learn(record.wardens) ? record.wardens.list : WardenList{};
   const bool has_contents = !is_writing_ && sha256({record.contents}) == record.state;
   if (has_contents && supersedes(record) && is_from_lost_line(record)) witness.lost_state = record.state;
+  // An agent that has been restored since can never give the state that it showed.
+  witness.later_generation = 0;
   if (is_passed_over(witness)) {
-    witness.later_generation = 0;
     lost_generation_ = std::max(lost_generation_, record.generation);
   } else if (supersedes(record)) {
-    witness.later_generation = std::max(witness.later_generation, record.generation);
+    witness.later_generation = record.generation;
     if (has_contents && !was_witnessed_) return adopt(record);
     if (was_witnessed_) give_way_to(host, has_contents ? &record : nullptr);
     if (runtime_.now() >= witness.next_ask) {

@@ -67,7 +67,7 @@ class StateStore {
     Time sent;
     Time first_asked;
     Time next_ask;
-    u64 later_generation = 0;          // the latest that it has shown beyond this warden's
+    u64 later_generation = 0;          // of its record, if that is beyond this warden's
     std::optional<Digest> lost_state;  // see is_from_lost_line()
   };
 

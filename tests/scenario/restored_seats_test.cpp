@@ -187,6 +187,24 @@ TEST_F(RestoredSeats, OneThatHasLostItsMemberVouchesForNobody) {
   EXPECT_TRUE(settles());
 }
 
+// As with a short lease, most of which goes on reading the disk.
+TEST_F(RestoredSeats, TheAlarmComesThoughNoProcessWaitsForLong) {
+  begin();
+  cut_all_power_and_restore();
+  for (const Seat seat : {0, 1, 2}) machines(seat).boot();
+  const SeatMachines::Room room = machines(0).incumbent().value();
+  bool has_asked = false;
+  for (int processes = 0; processes < 3; ++processes) {
+    room.host->crash(room.bay, "it crashed");
+    ASSERT_TRUE(eventually([&] { return room.process() != nullptr; }));
+    stage().run_for(4s);
+    has_asked = machines(0).awaits_seats();
+  }
+  EXPECT_TRUE(has_asked);
+  ASSERT_TRUE(waits_for_the_word({0, 1}));
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(RestoredSeats, RecoverNamesOnlyTheSeatThatHasEverything) {
   begin();
   ASSERT_TRUE(settles());

@@ -15,7 +15,8 @@ constexpr Duration period_for_slow_disks = 140s;
 constexpr std::size_t early_payments = 400;
 constexpr Duration before_absence = 5s;
 constexpr Duration for_good = 1000h;
-constexpr Duration operators_pause = 7s;
+// A replica whose lease has just ended must first start again.
+constexpr Duration alarm_limit = 15s;
 
 }  // namespace
 
@@ -80,28 +81,31 @@ void Outages::calm() {
   for (const auto& seat : world_.seats) {
     for (const auto& host : seat->hosts()) host->start_time = {};
   }
-  if (!bereft_.empty()) stage_.scheduler.after(2 * operators_pause, [this] { follow_runbook(); });
 }
 
-// Such a replica cannot know its votes. Only if that puts more than f seats out, operators do as its alarm
-// says.
-void Outages::follow_runbook() {
+// One of its witnesses is dead, and another has never had a copy. A seat that has lost one is faulty.
+bool Outages::has_witness_without_copy(const SeatMachines& seat) const {
+  if (world_.is_faulty(seat.seat()) || !seat.incumbent() || seat.is_voting()) return false;
+  const std::vector<Host*> witnesses = seat.witnesses();
+  return std::ranges::count_if(witnesses, &Host::is_kept_down) == 1 && seat.copies() + 1 < witnesses.size();
+}
+
+bool Outages::end_known_stall() {
+  const auto is_struck = [&](const auto& seat) { return has_witness_without_copy(*seat); };
   const auto out = std::ranges::count_if(
-      world_.seats, [&](const auto& seat) { return world_.is_faulty(seat->seat()) || seat->lacks_copies(); });
-  if (std::cmp_less_equal(out, stage_.cluster().f())) return;
+      world_.seats, [&](const auto& seat) { return world_.is_faulty(seat->seat()) || is_struck(seat); });
+  if (std::ranges::none_of(world_.seats, is_struck) || std::cmp_less_equal(out, stage_.cluster().f()))
+    return false;
+  stage_.count("KNOWN BUG G880: runs that stayed stopped until the operators' word");
   for (const auto& seat : world_.seats) {
-    if (world_.is_faulty(seat->seat()) || !seat->lacks_copies()) continue;
-    for (Host* host : seat->witnesses()) {
-      if (!host->is_kept_down()) continue;
-      stage_.note("the operators replace host {}/{}", seat->seat(), host->site() % sites_per_seat);
-      seat->replace_witness(*host);
-      host->lose_record();
-      host->keep_down(false);
-      host->boot();
-    }
-    if (seat->warden() != nullptr && !disks_.is_rolled_back(seat->seat())) seat->warden()->confirm_disks();
+    if (!is_struck(seat) || disks_.is_rolled_back(seat->seat())) continue;
+    const auto names_the_step = [](const Alarm& alarm) {
+      return alarm.name == "witness_down" && alarm.detail.find("keelhold confirm-disks") != std::string::npos;
+    };
+    if (stage_.run_until([&] { return seat->has_alarm(names_the_step); }, alarm_limit + grace()))
+      seat->warden()->confirm_disks();
   }
-  stage_.scheduler.after(operators_pause, [this] { follow_runbook(); });
+  return true;
 }
 
 // A seat loses at most one host of each role, so it keeps room for a rebuild, and most of its agents. One

@@ -22,10 +22,13 @@ class Outages {
   void calm();
   // How much longer than usual the cluster may then take to serve.
   Duration grace() const { return 4 * slowest_reading_; }
+  // For a run that has already missed its limit. If the open bug G880 explains that, the run counts as an
+  // expected failure, and the operators do as the alarm says, so that all later checks still run.
+  bool end_known_stall();
 
  private:
   void lose_host();
-  void follow_runbook();
+  bool has_witness_without_copy(const SeatMachines& seat) const;
   void send_vaults_away();
   void slow_disks();
   void slow_hosts();

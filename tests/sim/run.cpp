@@ -31,10 +31,16 @@ constexpr Duration promised_rebuild_gap = 20min;
 constexpr Duration operators_look = 3s;
 constexpr Duration step = 100ms;
 
-void expect(World& world, std::string_view what, Duration limit, const std::function<bool()>& holds) {
+// If the limit passes, `is_known_bug` may begin it again, once.
+void expect(World& world, std::string_view what, Duration limit, const std::function<bool()>& holds,
+            std::function<bool()> is_known_bug = {}) {
   Stage& stage = world.stage;
-  for (const Time deadline = stage.now() + limit; !stage.failure() && !holds(); stage.run_for(step)) {
+  for (Time deadline = stage.now() + limit; !stage.failure() && !holds(); stage.run_for(step)) {
     if (stage.now() < deadline) continue;
+    if (is_known_bug && std::exchange(is_known_bug, nullptr)()) {
+      deadline = stage.now() + limit;
+      continue;
+    }
     stage.fail("no progress: {} after {:g} s{}", what, in_seconds(limit), world.describe_seats());
   }
 }
@@ -205,8 +211,9 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   Renewal renewal(world);
   workload.ease_off();
   const Time calm_since = stage.now();
-  expect(world, "a request is unanswered", answer_limit + outages.grace(),
-         [&] { return is_answered(world, calm_since); });
+  expect(
+      world, "a request is unanswered", answer_limit + outages.grace(),
+      [&] { return is_answered(world, calm_since); }, [&] { return outages.end_known_stall(); });
   nemesis.end_attacks();
   // A process's time stays ahead for this long after its machine's clock has been set right.
   const Duration slewing = plan.has_clock_faults ? 2 * limits::clock_skew * limits::clock_slew : 0s;

@@ -194,15 +194,17 @@ bool SeatMachines::is_voting() const {
 }
 
 bool SeatMachines::lacks_copies() const {
-  const std::optional<Room> room = incumbent();
-  if (!room || is_voting()) return false;
-  const Incarnation voter = room->disk().last_lease.value().terms.incarnation;
+  return incumbent() && !is_voting() && copies() < WitnessLimits::write_quorum;
+}
+
+std::size_t SeatMachines::copies() const {
+  const Incarnation voter = incumbent().value().disk().last_lease.value().terms.incarnation;
   return std::ranges::count_if(witnesses(), [&](Host* host) {
-           const auto owners = find_copy_owners(stage_.cluster(), seat(), host->witness().files);
-           return !host->is_kept_down() && std::ranges::any_of(owners, [&](const CopyOwner& owner) {
-             return owner.voter.incarnation == voter;
-           });
-         }) < static_cast<std::ptrdiff_t>(WitnessLimits::write_quorum);
+    const auto owners = find_copy_owners(stage_.cluster(), seat(), host->witness().files);
+    return !host->is_kept_down() && std::ranges::any_of(owners, [&](const CopyOwner& owner) {
+      return owner.voter.incarnation == voter;
+    });
+  });
 }
 
 bool SeatMachines::has_alarm(const std::function<bool(const Alarm&)>& matches) const {

@@ -70,6 +70,8 @@ class SeatMachines final : WardenLinks {
   // Its replica has been restarted, and only one of its witnesses has a copy to show. One dead host is enough
   // for that, if another witness was cut off for all of the replica's life.
   bool lacks_copies() const;
+  // Of the incumbent's votes, at witnesses whose hosts are not lost.
+  std::size_t copies() const;
   bool has_alarm(const std::function<bool(const Alarm&)>& matches) const;
   // Its warden says that its replica waits for absent seats, and asks for the operators' word.
   bool awaits_seats() const;

@@ -28,6 +28,7 @@ class StateStores : public testing::Test, WardenLinks {
       for (const HostId host : reporting) {
         if (step > 0 && reports_once.contains(host)) continue;
         if (step < 10 && report_late.contains(host)) continue;
+        if (step == 1 && restored_after_a_report.contains(host)) records_[host] = {};
         WardenRecord record = records_[host];
         if (asked_.erase(host) == 0 || !gives_state) record.contents.clear();
         store.on_report(host, record);
@@ -54,6 +55,7 @@ class StateStores : public testing::Test, WardenLinks {
   std::set<HostId> records_once;
   std::set<HostId> reports_once;
   std::set<HostId> report_late;
+  std::set<HostId> restored_after_a_report;
   std::vector<Disk> strays;  // after a change
   bool gives_state = true;
   bool is_stopped = false;
@@ -155,6 +157,18 @@ TEST_F(StateStores, AStateThatIsKnownToBeOldIsNotSavedThoughTheLaterOneIsWithhel
   record_at(1) = record_at(2) = {};
   gives_state = false;
   EXPECT_FALSE(run(3, 0, all, all));
+}
+
+TEST_F(StateStores, NoLaterStateIsAwaitedFromAnAgentThatHasLostItSince) {
+  ASSERT_TRUE(save_state({.hosts = 3}, disk));
+  const std::set<HostId> all{0, 1, 2};
+  fakes::MemoryFiles old;
+  old.copy_from(disk);
+  ASSERT_TRUE(run(3, 2, all, all));
+  disk.copy_from(old);
+  record_at(1) = record_at(2) = {};
+  restored_after_a_report = {0};
+  EXPECT_TRUE(run(3, 1, all, all));
 }
 
 // That state still says six hosts, and three of those six have no later one.
