@@ -147,6 +147,7 @@ TEST_F(ForgottenMember, NorWhileAHostHasAnUnknownDisk) {
   machines(1).boot();
   EXPECT_FALSE(is_answered_within(30s));
   EXPECT_TRUE(raises("unknown_disk"));
+  EXPECT_TRUE(raises("replica_faulty"));
   EXPECT_FALSE(raises("votes_lost")) << "the others may merely be slow";
   EXPECT_TRUE(eventually([&] { return raises("votes_lost"); }, 2min));
   ASSERT_TRUE(waits_for_the_word({0, 2}));
