@@ -5,11 +5,10 @@ import time
 import pytest
 from test_old_disks import Site, stop_for_a_copy
 
-from harness import KEELHOLD, Cluster, paused, wait_until
+from harness import KEELHOLD, PATIENCE_S, Cluster, keelhold, paused, wait_until
 from harness.fixtures import needs_release, release_at
 from harness.known_bug import expect, known_bug
 from harness.programs import run
-from harness.waiting import PATIENCE_S
 
 SEVEN = pytest.param(7, marks=pytest.mark.soak)
 # No alarm names `recover` until the cluster has stood still for this long.
@@ -127,7 +126,7 @@ def test_two_upgraded_seats_reboot_beside_a_replica_that_knows_no_roll_call(new_
     old = speaks(2)
     # Only so that seat 2 is the last to be rebuilt.
     with paused([cluster.warden(2)]):
-        cluster.run("admin", "approve-images", "--images", KEELHOLD.parent.parent / "images")
+        keelhold("admin", "approve-images", "--dir", cluster.dir, "--images", KEELHOLD.parent.parent / "images")
         for seat in (0, 1):
             while speaks(seat) <= old:
                 cluster.rebuild(seat)
