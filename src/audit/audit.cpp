@@ -58,7 +58,6 @@ class Auditor {
 
   // A last slice that is not whole stays open, and is compared with what is fetched.
   Expected<> replay_copy(std::istream& copy) {
-    other_cause_ = ", or the copy is wrong";
     Bytes buffer(2 * slice_entries_ * max_entry_bytes);
     for (std::size_t held = 0; copy;) {
       copy.read(reinterpret_cast<char*>(&buffer[held]), static_cast<std::streamsize>(buffer.size() - held));
@@ -78,6 +77,7 @@ class Auditor {
       held = rest.size();
       std::ranges::copy(rest, buffer.begin());
     }
+    if (replay_.entries() > 0) other_cause_ = ", or the copy is wrong";
     return {};
   }
 
@@ -167,7 +167,7 @@ class Auditor {
       if (index + lookahead < entries.size()) replay_.prefetch(entries[index + lookahead]);
       KEELHOLD_TRY(compare_due_reads());
       const auto entry = replay_.apply(entries[index]);
-      KEELHOLD_TRY(entry);
+      if (!entry) return failure("{}{}", entry.error().message, other_cause_);
       if (observer_) observer_(replay_.position() - 1, *entry, entries[index]);
     }
     return {};
@@ -245,7 +245,7 @@ class Auditor {
   u64 compared_ = 0;
   Position resumed_at_ = 0;
   Time resumed_after_ = Time::min();
-  std::string other_cause_;  // of a root that differs, besides a cluster that lies
+  std::string other_cause_;  // of a journal that seems wrong, besides a cluster that lies
 };
 
 }  // namespace

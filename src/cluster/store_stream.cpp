@@ -24,8 +24,9 @@ Expected<> StoreStream::read_next() {
     if (id.node.number == next_) roots.insert(id.root);
   }
   const u64 width = cluster_.segment_entries();
-  const bool is_first_of_cluster = cluster_.genesis().descent && next_ == cluster_.first_entries() / width;
-  const bool is_in_doubt = roots.size() > 1 || last_had_rivals_ || is_first_of_cluster;
+  // The genesis file does not say where each earlier recovery ended.
+  const bool is_recovered = cluster_.genesis().descent && next_ <= cluster_.first_entries() / width;
+  const bool is_in_doubt = roots.size() > 1 || last_had_rivals_ || is_recovered;
   Expected<> outcome;
   for (const Digest& root : roots) {
     const StoredHistory::ChunkRun run = history_.chunks({{0, next_}, root}, 0, history_.shape().chunks());

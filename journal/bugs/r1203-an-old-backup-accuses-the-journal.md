@@ -1,0 +1,13 @@
+# R1203: `audit --store` on an old backup accuses a sound journal
+
+**How it showed.** A recovery gave up some segments, and a second recovery followed. With a store's backup from before the first, the audit said that a journal entry was wrong, and did not mention the store.
+
+**Found by** a model testing the operator's tools, on a real deployment.
+
+**Cause.** The audit asked the cluster only about the segment in which the latest recovery ended. So it replayed those that the first had given up, and the next true entry broke a rule.
+
+**Fix.** It asks about every segment up to that one. After a copy or a saved state, an entry that breaks a rule is reported with that other possible cause, as a wrong root already was.
+
+**Cost.** One query for each segment from before the latest recovery.
+
+**Test.** `test_segments_that_an_earlier_recovery_gave_up_accuse_no_journal`.
