@@ -14,4 +14,15 @@
 
 **Tests.** `SurvivingDamage.ChunksBehindAHoleInTheirHeaderAreUsed` and `.MisnumberedChunksOfTwoSeatsAreUsedByVaultsAndByARecovery`.
 
-**Still open.** A model testing this fix left no copy with a header, and the segment was called lost, though every chunk was intact somewhere. By reading, `remnants_of_roots` derives the list of roots under the miscounted numbers, and chunks are placed by that list. That case has no test yet.
+## With no header at all
+A model testing that fix left no copy with a header, and the segment was called lost again. Chunks are placed by the list of roots, and that list was itself voted on place by place, under the miscounted numbers.
+
+**Fix.** A hole spoils the numbers, but not the order. So if the vote fails, the copies' lists of intact chunks are lined up: chunks keep their order in every file, and neighbours stay neighbours. The segment's root picks among the orders that remain, likeliest first. Seats are left out in turn, as in the vote. No message changed: a sender already gave each copy's derived list after its header's.
+
+A test with random holes then showed a second cause. A chunk was cut off only where the next one began, so an intact chunk just before a hole was handed to zstd with the hole attached, and refused. It is now cut where its own frame ends.
+
+**Rejected.** Ordering the chunks by their entries. An entry does not hold its index, and a fetch has no chunks before it has the roots.
+
+**Limit.** 1,024 orders are tried. More than one remains only where no copy has two neighbouring chunks intact.
+
+**Tests.** `SurvivingDamage.ChunksAreLinedUpIfNoCopyHasAHeader`, `Gathering.ChunksAreLinedUp*`, `.RandomHolesInCopiesWithoutHeaders*` and `.AChunkJustBeforeAHoleIsUsed`.

@@ -114,6 +114,10 @@ std::vector<Bytes> cut_into_chunks(TreeShape shape, const Bytes& body, std::span
       if (mark == marks.end() && end <= start) end = body.size();
       if (end <= start || (mark != marks.end() && end > *mark)) continue;
     }
+    // A hole may begin just behind an intact chunk.
+    const ByteView piece = ByteView(body).subspan(start, std::min<u64>(end, body.size()) - start);
+    if (const auto size = size_of_first_packing(piece, shape.fan_out() * max_entry_bytes))
+      end = start + *size;
     if (end - start <= max_packed_chunk_bytes(shape)) {
       chunks[chunk].assign(body.data() + start, body.data() + std::min<u64>(end, body.size()));
       chunks[chunk].resize(end - start);

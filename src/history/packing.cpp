@@ -68,6 +68,12 @@ std::optional<Bytes> unpack_records(ByteView packed, std::size_t max_bytes) {
   return whole;
 }
 
+std::optional<u64> size_of_first_packing(ByteView bytes, std::size_t max_bytes) {
+  const auto size = size_of_first_frame(bytes);
+  if (!size || *size == bytes.size() || !unpack_records(bytes.first(*size), max_bytes)) return std::nullopt;
+  return size;
+}
+
 std::vector<u64> likely_starts_of_packings(ByteView bytes) {
   constexpr std::array<u8, 4> magic{0x28, 0xb5, 0x2f, 0xfd};  // of a zstd frame
   std::vector<u64> starts;

@@ -17,6 +17,9 @@ void pack_records(std::span<const ByteView> records, Bytes& out);
 // `max_bytes`.
 std::optional<Bytes> unpack_records(ByteView packed, std::size_t max_bytes);
 
+// Of the intact packing with which `bytes` begins, if there is one, and more follows it.
+std::optional<u64> size_of_first_packing(ByteView bytes, std::size_t max_bytes);
+
 // Where `bytes` has the four with which every packing begins, in rising order.
 std::vector<u64> likely_starts_of_packings(ByteView bytes);
 

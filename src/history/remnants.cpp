@@ -6,6 +6,7 @@
 #include <map>
 
 #include "history/entries.hpp"
+#include "history/lining_up.hpp"
 #include "history/object.hpp"
 
 namespace keelhold {
@@ -35,6 +36,7 @@ class Voter {
   }
 
   Seat seat() const { return remnant_->seat; }
+  const Bytes& bytes() const { return remnant_->bytes; }
   std::size_t size() const { return remnant_->bytes.size(); }
   std::optional<u8> vote(std::size_t at) const {
     return at < size() && !is_hole_[at] ? std::optional(remnant_->bytes[at]) : std::nullopt;
@@ -123,7 +125,9 @@ bool search_among(const Voters& voters, std::size_t unit_bytes, std::size_t trie
   return true;
 }
 
-bool search(std::span<const Remnant> remnants, std::size_t unit_bytes, const Test& is_true) {
+// Calls `search` with all seats' remnants, and then without some seats', until it succeeds.
+bool search_selections(std::span<const Remnant> remnants,
+                       const std::function<bool(const Voters&, std::size_t tries)>& search) {
   const std::vector<Voter> all(remnants.begin(), remnants.end());
   std::map<Seat, std::size_t> places;
   for (const Voter& voter : all) places.try_emplace(voter.seat(), places.size());
@@ -136,12 +140,28 @@ bool search(std::span<const Remnant> remnants, std::size_t unit_bytes, const Tes
       for (const Voter& voter : all) {
         if (is_left_out[places[voter.seat()]] == 0) voters.push_back(&voter);
       }
-      if (search_among(voters, unit_bytes, count == 0 ? tries_with_all_seats : tries_without_some, is_true))
-        return true;
+      if (search(voters, count == 0 ? tries_with_all_seats : tries_without_some)) return true;
       has_more = std::ranges::prev_permutation(is_left_out).found;
     }
   }
   return false;
+}
+
+bool search(std::span<const Remnant> remnants, std::size_t unit_bytes, const Test& is_true) {
+  return search_selections(remnants, [&](const Voters& voters, std::size_t tries) {
+    return search_among(voters, unit_bytes, tries, is_true);
+  });
+}
+
+// Every second list of each seat.
+std::vector<std::vector<Digest>> roots_of_intact_chunks(const Voters& voters, std::size_t count) {
+  std::vector<std::vector<Digest>> lists;
+  std::map<Seat, std::size_t> seen;
+  for (const Voter* voter : voters) {
+    if (++seen[voter->seat()] % 2 == 0 && voter->size() == count * sizeof(Digest))
+      std::memcpy(lists.emplace_back(count).data(), voter->bytes().data(), voter->size());
+  }
+  return lists;
 }
 
 }  // namespace
@@ -154,7 +174,15 @@ std::optional<std::vector<Digest>> mend_roots(TreeShape shape, const TreeNode& n
     std::memcpy(roots.data(), bytes.data(), bytes.size());
     return root_over(roots) == node.root;
   });
-  return is_found ? std::optional(roots) : std::nullopt;
+  const auto lines_up = [&](const Voters& voters, std::size_t tries) {
+    return line_up(roots_of_intact_chunks(voters, roots.size()), roots.size(), tries,
+                   [&](const std::vector<Digest>& order) {
+                     roots = order;
+                     return root_over(roots) == node.root;
+                   });
+  };
+  if (is_found || (node.id.level == 0 && search_selections(remnants, lines_up))) return roots;
+  return std::nullopt;
 }
 
 bool place_chunk(std::span<const Digest> roots, const std::optional<Digest>& root, const Bytes& chunk,

@@ -20,7 +20,8 @@ struct Remnant {
   Bytes bytes;  // zeros stand for what is missing
 };
 
-// Each remnant has the roots back to back.
+// Each remnant has the roots back to back. Each copy of a segment gives two: those in its header, and then
+// those of its intact chunks, which are lined up if the vote fails. See lining_up.hpp.
 std::optional<std::vector<Digest>> mend_roots(TreeShape shape, const TreeNode& node,
                                               std::span<const Remnant> remnants);
 

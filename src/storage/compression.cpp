@@ -40,4 +40,9 @@ std::optional<Bytes> decompress(ByteView frame, std::size_t max_bytes) {
   return plain;
 }
 
+std::optional<std::size_t> size_of_first_frame(ByteView bytes) {
+  const std::size_t size = ZSTD_findFrameCompressedSize(bytes.data(), bytes.size());
+  return ZSTD_isError(size) == 0 ? std::optional(size) : std::nullopt;
+}
+
 }  // namespace keelhold

@@ -14,5 +14,7 @@ void compress(ByteView plain, Bytes& out, FrameChecksum checksum = FrameChecksum
 
 // Nothing if the frame, which is untrusted, is malformed or holds more than `max_bytes`.
 std::optional<Bytes> decompress(ByteView frame, std::size_t max_bytes);
+// By its own headers, which may be damaged.
+std::optional<std::size_t> size_of_first_frame(ByteView bytes);
 
 }  // namespace keelhold

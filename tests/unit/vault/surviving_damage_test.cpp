@@ -187,6 +187,21 @@ TEST_P(SurvivingDamage, MisnumberedChunksOfTwoSeatsAreUsedByVaultsAndByARecovery
   expect_repair();
 }
 
+TEST_P(SurvivingDamage, ChunksAreLinedUpIfNoCopyHasAHeader) {
+  for (Seat seat = 0; seat < damaged_seats(); ++seat) {
+    const std::string file = fakes::segment_file(stores[seat], 2).value();
+    const auto start_of = [&](u64 chunk) {
+      return fakes::chunk_extent(shape, stores[seat], file, chunk).value().offset;
+    };
+    Bytes bytes = *stores[seat].peek(file);
+    std::fill_n(bytes.begin(), seat == 0 ? start_of(0) : start_of(1) + 5, 0);
+    if (seat == 0) bytes.resize(start_of(2));
+    stores[seat].put(file, bytes);
+  }
+  restart_and_scrub();
+  expect_repair();
+}
+
 TEST_P(SurvivingDamage, NoAmountOfJunkHidesTheLastGoodCopy) {
   const std::string file = fakes::segment_file(stores[1], 2).value();
   const ObjectId id = object_in_file(file).value().id;
