@@ -10,7 +10,10 @@ It now seemed to hold no block, and was removed as useless 50 ms after the start
 
 **Fix.** A replica that starts without the state that its votes rest on keeps every log file that was begun below that block. Files that it begins while it waits name that block, so they do not pile up.
 
-**What remains.** Such damage is still not reported as damage: the replica says only that it must regain the state. If no seat has an intact copy of the block and the replica's vote is needed, the operators must repair the file or run `recover`.
+At first such damage was still not reported. But the next file's start shows it: that names a block which the older file no longer reaches. So a replica whose replay ends at such a frame, short of the state that its votes rest on, now names the file and raises `disk_damaged`.
+Only then, since a file may truly be torn before a checkpoint that was fetched, and a replica that has its state needs nothing from that frame.
+
+If no seat has an intact copy of the block and the replica's vote is needed, the operators must repair the file or run `recover`.
 
 **Tests.** `LoneRecords.AFileWhoseLastFrameIsDamaged*`, and the mutant `log-with-a-lost-block-removed`.
 

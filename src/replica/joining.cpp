@@ -78,6 +78,7 @@ void Joining::read_disk(const Grant& grant) {
     process_.runtime.warn("its votes are intact, but it must regain the state of block {} to use them",
                           needed);
     log_.keep_files_begun_below(needed);
+    if (state()) log_.report_lost_frame_after(state()->height());
   }
   if (!state()) return;
   start_log_file();

@@ -191,6 +191,7 @@ Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes, G
   if (end == LogEnd::other_release) return from_other_release(numbered_name(log_prefix, handle->number));
   if (end == LogEnd::unreadable) return unreadable(failure("a read failed"));
   if (end == LogEnd::damaged) return failure("a frame does not match its checksum");
+  handle->seems_torn = end == LogEnd::torn;
   if (votes == nullptr) return {};
   if (votes->start.carried > 0) return failure("it ends within its start, which was written atomically");
   if (end == LogEnd::torn) runtime_.info("the log's last write was torn; nobody was told of it");
@@ -209,6 +210,14 @@ void Log::keep_old_files() {
 void Log::keep_files_begun_below(Height height) {
   for (const auto& handle : handles_) {
     if (handle->start < height) kept_through_ = std::max(kept_through_, handle->number);
+  }
+}
+
+void Log::report_lost_frame_after(Height reached) {
+  for (std::size_t next = 1; next < handles_.size(); ++next) {
+    const Handle& file = *handles_[next - 1];
+    if (file.seems_torn && std::max(file.start, file.highest_block) == reached && handles_[next]->start > reached)
+      bad_files_.add(numbered_name(log_prefix, file.number), failure("its last frame is damaged").value());
   }
 }
 

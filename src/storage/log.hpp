@@ -33,6 +33,7 @@ class Log {
     Spare over;
     Height highest_block;
     Height start;  // the block that its start names
+    bool seems_torn = false;
   };
 
   struct StoredBlock : LoggedBlock {
@@ -62,6 +63,9 @@ class Log {
   // Of those, the ones that may have held a block up to `height`. For a replica that has lost such a block:
   // damage to a file's last frame looks like a torn write, so no file can be said not to hold it.
   void keep_files_begun_below(Height height);
+  // For the same replica, whose replay has ended at `reached`. If a file seems torn there, and the next one
+  // was begun at a later block, the frame had been read back or synced before. So it is damaged.
+  void report_lost_frame_after(Height reached);
 
   // Must come before the first append().
   void start_file(LogStart start, const std::vector<OrderingRecord>& records);

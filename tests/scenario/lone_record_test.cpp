@@ -116,6 +116,7 @@ TEST_F(LoneRecords, AFileWhoseLastFrameIsDamagedIsKeptUntilItCanBeRepaired) {
     boot();
     stage().run_for(2s);
     ASSERT_LT(report(1).executed, last);
+    EXPECT_EQ(report(1).disk.bad_files, 1U);
     count = list_numbered(disk(1), log_prefix).value().size();
     cut_power();
   }
