@@ -23,5 +23,10 @@ A replica missed it if it never ran again, or fetched a checkpoint in which the 
 **What remains.** The mark is older than the log, by up to 10 s on a very slow disk. With 2 million accounts, a model testing this fix saw gaps of 126 ms in the median, and 1.8 s at worst. A fork is missed if it undid nothing older than that on this disk, and no replica runs there again.
 A replica that has installed the other side's checkpoint drops its own sealed segments. The entries before its kept checkpoint are then only in the stores that had taken them.
 
+**A second attempt failed.** We had the replica write and sync its mark after every block, before it did anything else, so that the mark was never older than the log. The test of the gap then passed, and the bug stayed.
+A transfer is confirmed once f+1 seats have executed it, and the one true disk need not be among those. In a scenario it held only its lock on the block: `recover` got the transfer back from that disk alone, and its mark lacked it.
+Replaying the log in a sandbox before a wipe has the same gap. Nor can the mark cover locks: a lock that the journal does not continue is what any view change leaves, and once the other seats have lost their votes, nothing shows whether it was decided.
+So the gap can shrink to about one block, but closes only if every disk that dies with a lock is kept, with a false alarm. We took the attempt out, as it put two syncs for each block on the thread that votes.
+
 **Tests.** `JournalMarks.*`, `Consistency.*`, `FetchedJournal.*`, `RolledBackLedger.*`, `ForkNotices.ADiskThatCannotBeCompared*`, `spec/forks.pml`, and in the soak `test_a_long_absence_keeps_its_proof.py`. Mutants `fork-mark-*`.
-`JournalMarks.AMarkCoversAllThatItsReplicaHasExecuted` shows what remains, and is expected to fail.
+The two `JournalMarks.AMarkCovers*` show what remains, and are expected to fail.

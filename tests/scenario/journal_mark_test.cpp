@@ -1,6 +1,7 @@
 // A replica's disk is compared with the attested journal before anything on it is destroyed. The simulator
 // lets no run fork, so these give a disk the mark that the lost side of a fork would have.
 
+#include "disaster/salvage.hpp"
 #include "fakes/known_bug.hpp"
 #include "scenario/stores.hpp"
 #include "storage/fork_notice.hpp"
@@ -64,6 +65,32 @@ TEST_F(JournalMarks, AMarkCoversAllThatItsReplicaHasExecuted) {
   room.host->boot();
   const KnownBug known("W460");
   EXPECT_EQ(mark.size, executed);
+}
+
+// Nor can any mark of executed blocks do: the disk's lock may be the only record of a confirmed transfer.
+TEST_F(JournalMarks, AMarkCoversAConfirmedTransferThatItsReplicaHasOnlyLocked) {
+  begin(calm_plan({.opening = opening}));
+  ASSERT_TRUE(settles());
+  const SeatMachines::Room room = machines(2).incumbent().value();
+  drop([](Seat, Seat to, const PeerMessage& message) {
+    return to == 2 && (is<Commit>(message) || is<Attestation>(message) || is<Blocks>(message));
+  });
+  const u64 before = report(0).journal_size;
+  member().pay(std::vector{Payment{.debit = 0, .credit = 1, .amount = 1}});
+  ASSERT_TRUE(eventually([&] { return report(0).journal_size > before; }));
+  stage().run_for(200ms);
+  room.host->keep_down(true);
+  const DiskMark mark = read_mark(room.disk().files).value().value();
+  const auto salvaged =
+      salvage(stage().cluster(), {{{2, &room.disk().files}}, stage().keys.gateway_keys(), 2},
+              [](const SealedSegment& /*segment*/) { return Expected<>{}; });
+  ASSERT_TRUE(salvaged) << salvaged.error().message;
+  ASSERT_EQ(salvaged->descent.found_root(), stage().watch.header_at(report(0).executed)->journal_root);
+  heal();
+  room.host->keep_down(false);
+  room.host->boot();
+  const KnownBug known("W460");
+  EXPECT_GT(mark.size, before);
 }
 
 // Its state, and its agents' records of that, are from when the bay had an earlier disk.
