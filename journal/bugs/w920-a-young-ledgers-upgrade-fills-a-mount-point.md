@@ -12,9 +12,13 @@ Format 2 marks no store, so one case cannot be told: no segment is sealed, and t
 
 **Rejected.** Filling the store but leaving it unmarked. The first census would find it whole, and mark it.
 
-**Still open.** We ran 2f7ca2cf to see what it leaves in a store before the first segment: an empty directory, and nothing about it in any home. So no check can tell that store from a mount point.
+**The second fix** asks the machine. What mounts a volume over the store at the next boot is its line in `/etc/fstab`. So no store is begun below such a line's mount point while nothing is mounted there: not by `upgrade`, even with `--vault`, nor by `provision` or `join`, nor by an agent that has no record of the place. That also guards a new cluster's first start.
+
+We rejected two more. An agent cannot fetch the files from under a later mount, since the kernel lets no unprivileged process look there. And a store on its parent's file system is the default, so that shows nothing.
+
+**Still open** for a volume that `/etc/fstab` does not list, such as one with a mount unit of its own. We ran 2f7ca2cf to see what it leaves in a store before the first segment: an empty directory, and nothing about it in any home. So no check can tell that store from a mount point.
 Refusing both would stop the documented upgrade of every ledger under 65,536 entries. The upgrade itself loses nothing here. But segments that are sealed before the volume is mounted lie under it afterwards, until an operator copies them up.
 
-**Cost.** If a seat's vault really had stored none of the sealed segments, the operator must add `--vault`.
+**Cost.** If a seat's vault really had stored none of the sealed segments, the operator must add `--vault`. A stale line in `/etc/fstab` stops a new store until it is removed.
 
-**Tests.** `test_an_empty_store_is_refused_although_replicas_have_every_segment`. In the soak, `test_an_empty_mount_point_is_refused_although_no_segment_is_sealed` is expected to fail.
+**Tests.** `test_an_empty_store_is_refused_although_replicas_have_every_segment`, `test_no_store_is_filled_while_the_volume_that_fstab_lists_is_away` and `test_a_first_start_waits_for_the_volume_that_fstab_lists`. In the soak, `test_an_empty_mount_point_is_refused_although_no_segment_is_sealed` is expected to fail.

@@ -15,6 +15,7 @@
 #include "os/cluster_files.hpp"
 #include "os/disk_files.hpp"
 #include "os/ownership.hpp"
+#include "os/storage_identity.hpp"
 #include "os/threads.hpp"
 #include "os/units.hpp"
 #include "storage/checkpoint_file.hpp"
@@ -113,6 +114,7 @@ Expected<> add_host(const Cluster& cluster, const WardenSettings& settings, Host
   if (first_segments(cluster) == 0 || host != settings.first_vault_host()) return {};
   const auto agent = load_agent_config(home / "agent.toml");
   KEELHOLD_TRY(agent);
+  KEELHOLD_TRY(check_no_volume_is_due(agent->store));
   KEELHOLD_TRY(prepare_store(agent->store));
   disks.stores.push_back(agent->store);
   ++disks.count;

@@ -137,7 +137,8 @@ Expected<> StoreIdentity::update_record(const std::optional<Record>& known, Segm
 
 Expected<> StoreIdentity::check_present(const std::optional<Record>& known) const {
   if (is_bucket_file(store_)) return {};
-  if (!known || known->store != resolved(store_)) return prepare_store(store_);
+  if (!known || known->store != resolved(store_))
+    return check_no_volume_is_due(store_).and_then([&] { return prepare_store(store_); });
   if (!known->volume.empty()) KEELHOLD_TRY(check_still_mounted(known->volume, record_file()));
   if (const auto found = storage_at(store_); found || is_unreadable(found)) return {};
   return failure("{} is missing: bring it back. If it is lost, put an empty directory in its place",

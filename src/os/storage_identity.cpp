@@ -1,10 +1,15 @@
 #include "os/storage_identity.hpp"
 
 #include <fcntl.h>
+#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
+#include <climits>
+#include <memory>
 
 #include "os/descriptor.hpp"
 
@@ -55,6 +60,26 @@ Expected<> check_still_mounted(const fs::path& volume, const fs::path& record) {
   if ((found || is_unreadable(found)) && mount_point_of(volume).value_or(volume) == volume) return {};
   return failure("nothing is mounted at {}, where a volume was: mount it. If it is gone for good, delete {}",
                  volume.string(), record.string());
+}
+
+Expected<> check_no_volume_is_due(const fs::path& path) {
+  const std::unique_ptr<FILE, decltype(&::endmntent)> table(::setmntent(_PATH_MNTTAB, "re"), ::endmntent);
+  std::error_code error;
+  const std::array places{fs::absolute(path, error).lexically_normal(), fs::weakly_canonical(path, error)};
+  mntent entry{};
+  std::array<char, std::size_t{3} * PATH_MAX> text{};
+  while (table && ::getmntent_r(table.get(), &entry, text.data(), text.size()) != nullptr) {
+    // By name first, since a look at another volume may hang.
+    const auto lies_on_it = [&](const fs::path& place) {
+      return (place / "").native().starts_with((fs::path(entry.mnt_dir) / "").lexically_normal().native());
+    };
+    if (std::ranges::none_of(places, lies_on_it)) continue;
+    const auto point = mount_point_of(entry.mnt_dir);
+    if (point && *point == fs::canonical(entry.mnt_dir, error)) continue;
+    return failure("nothing is mounted at {}, where {} has a volume: mount it, or take its line out",
+                   entry.mnt_dir, _PATH_MNTTAB);
+  }
+  return {};
 }
 
 }  // namespace keelhold

@@ -29,5 +29,8 @@ Expected<> check_leads_to(const std::filesystem::path& path, const StorageId& st
 Expected<std::filesystem::path> mount_point_of(const std::filesystem::path& path);
 // `record` is the file that remembers this mount point.
 Expected<> check_still_mounted(const std::filesystem::path& volume, const std::filesystem::path& record);
+// For a place of which nothing is remembered yet. Fails if /etc/fstab has a volume for it that is not
+// mounted.
+Expected<> check_no_volume_is_due(const std::filesystem::path& path);
 
 }  // namespace keelhold

@@ -15,6 +15,7 @@
 #include "os/disk_files.hpp"
 #include "os/movable.hpp"
 #include "os/ownership.hpp"
+#include "os/storage_identity.hpp"
 #include "os/threads.hpp"
 #include "upgrade/default_notes.hpp"
 #include "upgrade/home_census.hpp"
@@ -197,6 +198,7 @@ class Applier {
       if (had_store) sources.push_back(host->store);
       if (!is_due(home) || !has_seats_store(home)) continue;
       store_fillers_.push_back(&home);
+      KEELHOLD_TRY(check_no_volume_is_due(host->store));
       // Format 2 left no mark in a store, so only what it holds can tell it from a mount point.
       const bool is_there = roots_.empty() ? fs::exists(host->store) : is_store_with_segments(host->store);
       if (had_store && !is_there && choices.vault_disks.empty()) {

@@ -84,6 +84,32 @@ def test_nothing_is_written_into_the_mount_point_of_a_stores_volume(mounts, new_
     subprocess.run(["umount", "--lazy", store], check=True)
 
 
+def list_in_fstab(scratch, volume, point):
+    """Only this test sees it: ask for `mounts`."""
+    (scratch / "fstab").write_text(f"{volume} {point}/ none bind 0 0\n/dev/none {point}-other ext4 defaults 0 0\n")
+    subprocess.run(["mount", "--bind", scratch / "fstab", "/etc/fstab"], check=True)
+
+
+def test_a_first_start_waits_for_the_volume_that_fstab_lists(mounts, scratch, new_cluster):
+    cluster = new_cluster(segment_bits=6)
+    store, volume = store_of(cluster, SEAT), cluster.home / "volume"
+    cluster.down()
+    for record in cluster.dir.glob(f"hosts/seat{SEAT}-*/store-in-use"):
+        record.unlink()
+    shutil.rmtree(store)
+    store.mkdir()
+    volume.mkdir()
+    list_in_fstab(scratch, volume, store)
+    cluster.up()
+    wait_until("the seat says so", lambda: says(cluster, SEAT, "store_failing", "/etc/fstab has a volume"))
+    assert not list(store.iterdir())
+    subprocess.run(["mount", "--bind", volume, store], check=True)
+    wait_until_all_is_well(cluster)
+    assert (volume / "owner").exists()
+    cluster.down()
+    subprocess.run(["umount", "--lazy", store], check=True)
+
+
 @pytest.mark.parametrize("then", ["they-come-back", "they-are-given-up"])
 def test_empty_directories_in_place_of_all_stores_take_no_only_copy(new_cluster, then):
     cluster = new_cluster(**HISTORY)

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 
 import pytest
 
@@ -11,6 +12,7 @@ from harness.images import small_images
 from harness.known_bug import expect, known_bug
 from harness.machines import admin, make_key
 from harness.programs import run
+from test_store_identity import list_in_fstab
 from test_upgrade_refuses import refused
 
 
@@ -25,6 +27,19 @@ def test_an_empty_store_is_refused_although_replicas_have_every_segment(network,
     assert f"{store} is empty" in refused(old, "upgrade", "--dir", old.dir, *images)
     old.upgrade("--vault", store, *images)
     assert any(store.glob("segment/*/*/*/*"))
+
+
+def test_no_store_is_filled_while_the_volume_that_fstab_lists_is_away(mounts, scratch, network, old_cluster):
+    old = old_cluster("2-stopped")
+    store, volume = old.dir / "stores/seat2", old.home / "volume"
+    flags = ["--images", small_images(old.home / "small", "v"), "--vault", store.rename(volume)]
+    store.mkdir()
+    list_in_fstab(scratch, volume, store)
+    assert "/etc/fstab has a volume" in refused(old, "upgrade", "--dir", old.dir, *flags)
+    subprocess.run(["mount", "--bind", volume, store], check=True)
+    old.upgrade(*flags[:2])
+    subprocess.run(["umount", "--lazy", store], check=True)
+    assert (volume / "owner").exists() and not list(store.iterdir())
 
 
 @needs_release
