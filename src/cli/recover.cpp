@@ -26,6 +26,7 @@ struct Options {
   bool leave_out_unconfirmed = false;
   bool accept_damage = false;
   bool keep_stores = false;
+  bool accept_lost_history = false;
   bool only_examine = false;
   fs::path motion;
   fs::path into;
@@ -56,7 +57,8 @@ Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost)
   survivors->trusted = options.trusted;
   survivors->accepted_locks = {options.accepted_locks.begin(), options.accepted_locks.end()};
   survivors->leave_out_unconfirmed = options.leave_out_unconfirmed;
-  survivors->keep_stores = options.keep_stores;
+  survivors->keep_stores = options.keep_stores || options.accept_lost_history;
+  survivors->accept_lost_history = options.accept_lost_history;
   survivors->date = Clock().now();
   survivors->accept_damage = options.accept_damage || options.only_examine;
   return survivors;
@@ -256,6 +258,10 @@ Action recover_command(CLI::App& command) {
       .add_flag("--keep-stores", options->keep_stores,
                 "With stores alone: start at the trusted seat's checkpoint, and use the stores again")
       ->needs("--trust-seat");
+  // See SalvageOrders::accept_lost_history.
+  command.add_flag("--accept-lost-history", options->accept_lost_history,
+                   "Go past segments that are lost everywhere: take the balances from a checkpoint, and use "
+                   "the stores again");
   command.add_option("--ignore-seat", options->ignored, "Leave this seat's disks out; repeat it");
   CLI::Option* into =
       command.add_option("--into", options->into, "For many machines: the new cluster's directory");

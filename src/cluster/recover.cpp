@@ -111,6 +111,7 @@ Expected<> link_stores(const ClusterDirectory& lost, const Survivors& survivors,
       return failure("--keep-stores: move {} to {}, where the new cluster will use it", given.path.string(),
                      lost.store(seat).string());
   }
+  fs::create_directory(lost.stores());
   fs::create_directory_symlink(fs::absolute(lost.stores()), next.stores());
   return {};
 }

@@ -5,6 +5,7 @@
 #include "cluster/data_folders.hpp"
 #include "cluster/plan.hpp"
 #include "cluster/provision.hpp"
+#include "disaster/later_clusters.hpp"
 #include "disaster/passed_over.hpp"
 #include "host/config.hpp"
 #include "host/open_store.hpp"
@@ -110,32 +111,17 @@ Expected<OpenDisks> open_disks(const Survivors& survivors) {
   return open;
 }
 
-// A kept store has the mark of every cluster that has used it, and a genesis file names only the first and
-// the last of its forebears.
-bool is_marked_by_unknown_cluster(const Cluster& cluster, StoreReader& store) {
-  constexpr std::size_t max_owners = 1024;
-  std::set<Digest> owners;
-  // Whatever reads the store next reports a failure.
-  std::ignore = store.list(ObjectKind::owner, 0, [&](const ObjectId& id) {
-    owners.insert(id.root);
-    return owners.size() < max_owners;
-  });
-  owners.erase(cluster.id());
-  if (const auto& descent = cluster.genesis().descent) {
-    if (owners.erase(descent->parent) > 0 && descent->parent != descent->origin) return false;
-    owners.erase(descent->origin);
-  }
-  return !owners.empty();
-}
-
-// Segments name no cluster, so such a store's would be taken, and its checkpoints passed over.
 Expected<> check_stores_owners(const Cluster& cluster, const Survivors& survivors, const OpenDisks& open) {
   std::set<Seat> seats;
+  Expected<> read;
   for (const SurvivingDisk& disk : open.disks) {
-    if (disk.store != nullptr && is_marked_by_unknown_cluster(cluster, *disk.store)) seats.insert(disk.seat);
+    const auto is_later = disk.store != nullptr ? was_used_by_later_cluster(cluster, *disk.store) : false;
+    if (is_later.value_or(true)) seats.insert(disk.seat);
+    if (!is_later) read = in_context(disk.name, is_later.error());
   }
   if (seats.size() < cluster.weak_quorum() && !(survivors.trusted && seats.contains(*survivors.trusted)))
     return {};
+  KEELHOLD_TRY(read);
   return failure(
       "the stores of seats {{{}}} were used by a cluster that this genesis file does not know. If there has "
       "been a "
@@ -397,7 +383,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
   return salvage(cluster,
                  {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks,
-                  most_blank_logs, survivors.keep_stores, survivors.date},
+                  most_blank_logs, survivors.keep_stores, survivors.date, survivors.accept_lost_history},
                  sink);
 }
 

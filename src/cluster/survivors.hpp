@@ -22,8 +22,9 @@ struct Survivors {
   bool accept_damage = false;
   std::set<Seat> accepted_locks;  // these two are as in LockChoices
   bool leave_out_unconfirmed = false;
-  bool keep_stores = false;  // these two are as in SalvageOrders
+  bool keep_stores = false;  // these three are as in SalvageOrders
   Time date;
+  bool accept_lost_history = false;
 };
 
 // The hosts' homes that are in the directory.

@@ -135,6 +135,7 @@ class Salvager {
 
   Expected<> run() {
     if (trail_.state && !orders_.keep_stores) KEELHOLD_TRY(take_journal(trail_.state->ledger().journal()));
+    if (orders_.accept_lost_history) KEELHOLD_TRY(pass_journal(trail_.state->ledger().journal()));
     while (segments_end() > sealed()) {
       const auto taken = take_later_segment();
       KEELHOLD_TRY(taken);
@@ -225,8 +226,8 @@ class Salvager {
       if (!entries) {
         KEELHOLD_TRY(history_.check_all_was_read());
         return failure(
-            "no survivor has {} intact{}, and a ledger cannot run without its history: add a store that has "
-            "it",
+            "no survivor has {} intact{}, so the balances cannot be worked out again: add a store that has "
+            "it. If it is lost everywhere, add --accept-lost-history",
             segment_name(number), root ? "" : " with the pages above it");
       }
       KEELHOLD_TRY(take_entries(*entries));
@@ -234,6 +235,31 @@ class Salvager {
     KEELHOLD_TRY(take_entries(followed.tail_entries()));
     if (!reenactment_.end_block() || journal().root() != followed.root())
       return contradiction("its last entries break the ledger's rules");
+    return {};
+  }
+
+  // In place of take_journal(), when the state is given. The stores are kept, and may lack what replicas had.
+  Expected<> pass_journal(const Journal& followed) {
+    for (SegmentNumber number = 0; number < followed.sealed(); ++number) {
+      const std::vector<SurvivingDisk> holders = history_.holders_of(number);
+      const bool is_fresh = trail_.sealed.contains(number);
+      const auto root = is_fresh || !holders.empty() ? history_.root_of(number) : std::nullopt;
+      auto entries = root ? history_.entries_with({{0, number}, *root}) : std::nullopt;
+      if (!entries) {
+        KEELHOLD_TRY(history_.check_all_was_read());
+        continue;
+      }
+      for (const ByteView entry : split_entries(*entries)) stragglers_.drop_recorded(entry);
+      if (is_fresh || std::ranges::count(holders, Role::replica, &SurvivingDisk::role) > 0) {
+        KEELHOLD_TRY(sink_({number, *root, std::make_shared<const Bytes>(std::move(*entries)), nullptr,
+                            history_.pages_closed_by(number)}));
+      }
+    }
+    for (const ByteView entry : split_entries(followed.tail_entries())) stragglers_.drop_recorded(entry);
+    if (followed.size() < proved_.size) return contradiction("it ends too soon");
+    const auto root = history_.root_at(proved_.size);
+    if (root && *root != proved_.root) return contradiction("it differs from what other seats agree on");
+    if (!root) proved_ = {};
     return {};
   }
 
@@ -270,7 +296,8 @@ class Salvager {
     }
     if (versions.empty()) {
       return failure(
-          "seat {} has no intact {}: copy its disks again, or add or trust another survivor. To give up the "
+          "seat {} has no intact {}: copy its disks again, or add or trust another survivor. If it is lost "
+          "everywhere, --accept-lost-history goes on from a later checkpoint, if that seat has one. To give up the "
           "journal from there on, remove that segment and the later ones from the copy",
           *orders_.trusted, segment_name(sealed()));
     }
@@ -318,38 +345,43 @@ class Salvager {
   const SegmentSink& sink_;
   const Remains& remains_;
   const Trail& trail_;
-  const JournalPrefix proved_;
+  JournalPrefix proved_;
   bool used_trust_ = false;
   Stragglers stragglers_;
   Reenactment reenactment_;
 };
+
+std::optional<LedgerState> given_state(const SalvageOrders& orders, Trail& trail) {
+  if (!orders.keep_stores) return std::nullopt;
+  const Snapshot pages = trail.state->ledger().snapshot();
+  UnreadPages unread(pages);
+  return LedgerState::restore(unread, {}).value();
+}
 
 // No replica's disk gives a state. The trusted seat's stored checkpoint then stands in for one, since its
 // unsealed end may be in no segment.
 Expected<Salvaged> salvage_stores(const Cluster& cluster, const SalvageOrders& orders,
                                   const SegmentSink& sink, const Remains& remains, Trail trail,
                                   JournalPrefix proved) {
-  auto stored = newest_stored_state(cluster, remains, *orders.trusted);
+  auto stored = newest_stored_state(cluster, remains, *orders.trusted, {}, orders.accept_lost_history);
   if (!stored) return in_context(fmt::format("the store of seat {}", *orders.trusted), stored.error());
   const auto is_trusted = [&](const Remains::HeldSegments& held) { return held.disk.seat == orders.trusted; };
   if (!stored->state && std::ranges::none_of(remains.segments, is_trusted))
     return failure("the store of seat {} has no intact checkpoint or segment of this cluster",
                    *orders.trusted);
-  if (orders.keep_stores && !stored->has_its_pages) {
+  if (orders.accept_lost_history && !stored->state) {
+    return failure("--accept-lost-history: the store of seat {} has no intact checkpoint: trust another seat",
+                   *orders.trusted);
+  }
+  if (orders.keep_stores && !orders.accept_lost_history && !stored->has_its_pages) {
     return failure(
         "--keep-stores: the store of seat {} lacks an intact checkpoint, or the segments before it: trust "
         "another seat, or leave the flag out",
         *orders.trusted);
   }
   if (stored->state) KEELHOLD_TRY(check_runnable(stored->state->ledger()));
-  std::optional<LedgerState> given;
-  if (orders.keep_stores) {
-    const Snapshot pages = stored->state->ledger().snapshot();
-    UnreadPages unread(pages);
-    given = LedgerState::restore(unread, {}).value();
-  }
   trail.state = std::move(stored->state);
-  Salvager salvager(cluster, orders, sink, remains, trail, proved, std::move(given));
+  Salvager salvager(cluster, orders, sink, remains, trail, proved, given_state(orders, trail));
   auto salvaged = salvager.run().and_then([&] { return salvager.finish(true); });
   KEELHOLD_TRY(salvaged);
   salvaged->end_of_stores->checkpoints_passed_over = stored->passed_over;
@@ -407,8 +439,10 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
     return salvage_stores(cluster, orders, sink, *remains, std::move(trail), proved);
   if (remains->checkpoints.empty() && remains->segments.empty())
     return disputed("nothing confirms the stores' checkpoints");
-  if (orders.keep_stores) return failure("--keep-stores is for when no replica's disk has survived");
-  Salvager salvager(cluster, orders, sink, *remains, trail, proved);
+  if (orders.accept_lost_history && !trail.state) return disputed("nothing confirms the stores' checkpoints");
+  if (orders.keep_stores && !orders.accept_lost_history)
+    return failure("--keep-stores is for when no replica's disk has survived");
+  Salvager salvager(cluster, orders, sink, *remains, trail, proved, given_state(orders, trail));
   auto salvaged = salvager.run().and_then([&] { return salvager.finish(checked.dispute.has_value()); });
   if (salvaged) salvaged->end_of_stores.reset();
   return salvaged;

@@ -32,6 +32,11 @@ struct SalvageOrders {
   // is too long to wait for. See journal/checkpoints-in-stores.md.
   bool keep_stores = false;
   Time date;  // of this recovery: see numbering.hpp
+  // With keep_stores: goes past segments that no survivor has intact, from the replicas' state or else the
+  // trusted seat's newest stored checkpoint. It is off because the balances can then never be worked out
+  // again, and the segment may only be on a disk that was not named. Turn it on when no backup has it.
+  // See journal/bugs/w1100-a-hole-in-history-stops-every-recovery.md.
+  bool accept_lost_history = false;
 };
 
 // The seats that have a log, and no block in it.

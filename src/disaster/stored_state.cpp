@@ -1,19 +1,31 @@
 #include "disaster/stored_state.hpp"
 
+#include "history/store_marks.hpp"
 #include "history/stored_checkpoint.hpp"
 #include "history/stored_history.hpp"
 
 namespace keelhold {
 namespace {
 
-SegmentNumber first_lacking_segment(const Remains& remains) {
+SegmentNumber first_lacking_segment(const Remains& remains, SegmentNumber from) {
   std::multimap<SegmentNumber, SegmentNumber> runs;
   for (const auto& [range, disk] : remains.segments) runs.emplace(range.first, range.end);
-  SegmentNumber lacking = 0;
+  SegmentNumber lacking = from;
   for (const auto& [first, end] : runs) {
     if (first <= lacking) lacking = std::max(lacking, end);
   }
   return lacking;
+}
+
+// A kept store's losses stay, so an earlier cluster's mark counts too.
+Expected<SegmentNumber> given_up_below(StoreReader& store) {
+  SegmentNumber end = 0;
+  const ObjectId mark = accepted_mark({}, 0).id;
+  KEELHOLD_TRY(store.list(mark.kind, mark.node.level, [&](const ObjectId& id) {
+    end = std::max(end, id.node.number);
+    return true;
+  }));
+  return end;
 }
 
 bool has_pages(const OpenPages& pages, StoreReader& store) {
@@ -28,18 +40,22 @@ bool has_pages(const OpenPages& pages, StoreReader& store) {
 }  // namespace
 
 Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat,
-                                          Height min_height) {
+                                          Height min_height, bool accepts_loss) {
   std::multimap<u64, StoreReader*, std::greater<>> slots;
+  SegmentNumber given_up = 0;
   for (const SurvivingDisk& disk : remains.object_holders) {
     if (disk.seat != seat || disk.store == nullptr) continue;
     const auto listed = checkpoint_slots(*disk.store);
     KEELHOLD_TRY(listed);
     for (const u64 slot : *listed) slots.emplace(slot, disk.store);
+    const auto accepted = given_up_below(*disk.store);
+    KEELHOLD_TRY(accepted);
+    given_up = std::max(given_up, *accepted);
   }
-  const SegmentNumber lacking = first_lacking_segment(remains);
+  const SegmentNumber lacking = first_lacking_segment(remains, given_up);
   u64 passed_over = 0;
   for (const auto& [slot, store] : slots) {
-    const auto checkpoints = checkpoints_of_slot(cluster, slot, *store);
+    const auto checkpoints = checkpoints_of_slot(cluster.id(), slot, *store);
     KEELHOLD_TRY(checkpoints);
     for (const StoredCheckpoint& checkpoint : *checkpoints) {
       if (checkpoint.manifest.height < min_height) continue;
@@ -47,7 +63,7 @@ Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains&
         return StateMachine::restore(cluster, pages);
       });
       if (is_unreadable(state)) return tl::unexpected(state.error());
-      if (state && state->ledger().journal().sealed() <= lacking) {
+      if (state && (accepts_loss || state->ledger().journal().sealed() <= lacking)) {
         const bool has_its_pages = has_pages(state->ledger().journal().pages(), *store);
         return StoredState{std::move(*state), passed_over, has_its_pages};
       }

@@ -12,11 +12,12 @@ struct StoredState {
   bool has_its_pages = false;
 };
 
-// From the newest checkpoint in that seat's stores that is intact, and all of whose segments have survived.
+// From the newest checkpoint in that seat's stores that is intact, and all of whose segments have survived
+// or been given up: by `store accept`, or else with `accepts_loss`.
 // It is only that seat's word. A failed read is a failure, so that the same stores always give the same
 // state.
 Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat,
-                                          Height min_height = {});
+                                          Height min_height, bool accepts_loss = false);
 // How many entries that state has, for each seat whose stores have one from after the trail's.
 // A store that cannot be read may have one.
 std::map<Seat, Expected<u64>> stored_sizes(const Cluster& cluster, const Remains& remains,

@@ -100,10 +100,34 @@ std::optional<Digest> SurvivingHistory::root_of(SegmentNumber number) {
   return tree_.root_of({0, number});
 }
 
+std::vector<ClosedPage> SurvivingHistory::pages_closed_by(SegmentNumber number) const {
+  const TreeShape& shape = tree_.shape();
+  std::vector<ClosedPage> closed;
+  for (NodeId id = shape.over(number, 1); shape.end_segment(id) == number + 1; id = shape.parent(id)) {
+    if (const MerkleTree* page = tree_.page(id)) closed.push_back({{id, page->root()}, page->level(0)});
+  }
+  return closed;
+}
+
 std::optional<Bytes> SurvivingHistory::entries_with(const TreeNode& segment) {
   const auto fresh = trail_.sealed.find(segment.id.number);
   if (fresh != trail_.sealed.end()) return *fresh->second.entries;
   return gather_entries(segment, at_hand(holders_of(segment.id.number)));
+}
+
+std::optional<Digest> SurvivingHistory::root_at(u64 size) {
+  const TreeShape& shape = tree_.shape();
+  const SegmentNumber sealed = size / shape.segment_entries();
+  const u64 rest = size % shape.segment_entries();
+  // This learns the pages that were open then.
+  const auto root = root_of(sealed);
+  const auto roots = tree_.open_roots_at(sealed);
+  const auto pages = roots ? OpenPages::restore(shape, sealed, *roots) : std::nullopt;
+  if (!pages) return std::nullopt;
+  if (rest == 0) return pages->root({});
+  if (sealed == followed()) return pages->root(trail_.state->ledger().journal().tail_tree().root(rest));
+  const auto entries = root ? entries_with({{0, sealed}, *root}) : std::nullopt;
+  return entries ? std::optional(pages->root(tree_of(*entries).root(rest))) : std::nullopt;
 }
 
 std::map<Digest, std::optional<Bytes>> SurvivingHistory::versions_on(const SurvivingDisk& disk,

@@ -16,8 +16,13 @@ class SurvivingHistory {
   SegmentNumber followed() const { return tree_.sealed(); }
   // Of one of those, through the pages above it. Nothing if no survivor can make one of those whole.
   std::optional<Digest> root_of(SegmentNumber number);
+  // Those that end with the segment whose root was found last.
+  std::vector<ClosedPage> pages_closed_by(SegmentNumber number) const;
   // From all survivors together.
   std::optional<Bytes> entries_with(const TreeNode& segment);
+
+  // The root that the trail's journal had with so many entries, unless that takes something which is lost.
+  std::optional<Digest> root_at(u64 size);
 
   // For a segment that nothing confirms: the roots under which the disk has it, each with the entries if the
   // survivors can make them whole.

@@ -19,7 +19,7 @@ OfferResult CheckpointChecker::admit(const CheckpointOffer& offer, Time now) {
 // From the store, since a hostile warden can start any number of checkers.
 OfferResult CheckpointChecker::state_of(u64 slot) {
   if (finished_slot_ == slot) return {};
-  const auto begun = checkpoints_of_slot(verifier_.cluster(), slot, reader_);
+  const auto begun = checkpoints_of_slot(verifier_.cluster().id(), slot, reader_);
   if (!begun) return {Status::unreadable, begun.error().message};
   for (const StoredCheckpoint& one : *begun) {
     if (one.manifest.pieces.empty()) continue;

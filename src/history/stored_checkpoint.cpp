@@ -79,7 +79,7 @@ Expected<std::vector<u64>> checkpoint_slots(StoreReader& store) {
   return std::vector(slots.rbegin(), slots.rend());
 }
 
-Expected<std::vector<StoredCheckpoint>> checkpoints_of_slot(const Cluster& cluster, u64 slot,
+Expected<std::vector<StoredCheckpoint>> checkpoints_of_slot(const Digest& cluster, u64 slot,
                                                             StoreReader& store) {
   auto ids = store.list_folder(ObjectKind::checkpoint, 0, slot / numbers_per_folder);
   KEELHOLD_TRY(ids);
@@ -90,7 +90,7 @@ Expected<std::vector<StoredCheckpoint>> checkpoints_of_slot(const Cluster& clust
   for (const ObjectId& id : *ids) {
     auto stored = read_object(id, store).and_then(decode<ClusterManifest>);
     if (is_unreadable(stored)) return tl::unexpected(stored.error());
-    if (!stored || stored->cluster == cluster.id())
+    if (!stored || stored->cluster == cluster)
       found.push_back({slot, stored ? std::move(stored->manifest) : Manifest{}});
   }
   std::ranges::sort(found, std::greater{}, [](const StoredCheckpoint& one) { return one.manifest.height; });

@@ -24,8 +24,8 @@ WriteResult store_piece(const ObjectId& id, ByteView bytes, StoreWriter& store);
 
 // Of any cluster, the newest first.
 Expected<std::vector<u64>> checkpoint_slots(StoreReader& store);
-// This cluster's, finished or not, the highest first. One whose manifest is damaged has no pieces.
-Expected<std::vector<StoredCheckpoint>> checkpoints_of_slot(const Cluster& cluster, u64 slot,
+// That cluster's, finished or not, the highest first. One whose manifest is damaged has no pieces.
+Expected<std::vector<StoredCheckpoint>> checkpoints_of_slot(const Digest& cluster, u64 slot,
                                                             StoreReader& store);
 // Fails unless every piece is there and intact.
 Expected<Snapshot> read_checkpoint(const StoredCheckpoint& checkpoint, StoreReader& store);

@@ -6,7 +6,9 @@ import pytest
 
 from harness import keelhold, stores, wait_until
 from harness.stores import store_of, vault_of, wait_until_history_is_complete
-from test_a_segment_is_gone_in_every_seat import files_of, wait_until_no_replay_makes_it_again
+from test_a_segment_is_gone_in_every_seat import files_of, seats_that_report, wait_until_no_replay_makes_it_again
+from test_kept_stores_are_used_again import lose_every_replica, wait_until_a_checkpoint_is_stored
+from test_restore import take_checkpoints_often
 from test_store_identity import dropped_below, says, seal_segments, wait_until_all_is_well
 
 pytestmark = pytest.mark.soak
@@ -38,6 +40,39 @@ def test_accepted_stores_let_the_safe_mark_pass_a_lost_segment(new_cluster):
     for seat in range(3):
         keelhold("store", "accept", "--config", cluster.dir / f"hosts/seat{seat}-vault0/agent.toml")
     wait_until("all later segments are safe", lambda: dropped_below(cluster) >= sealed)
+
+
+@pytest.mark.parametrize("survivors", ["replicas", "stores"])
+def test_a_cluster_with_an_accepted_hole_is_recovered(new_cluster, survivors):
+    def accept():
+        wait_until("every seat reports the loss", lambda: seats_that_report(cluster, 2) == [0, 1, 2, 3])
+        for seat in range(4):
+            keelhold("store", "accept", "--config", cluster.dir / f"hosts/seat{seat}-vault0/agent.toml")
+
+    def balances():
+        return [cluster.json("balance", account)["balance"] for account in range(8)]
+
+    cluster = new_cluster(segment_bits=6)
+    take_checkpoints_often(cluster)
+    store_segments_for_good(cluster)
+    for file in files_of(cluster, 2):
+        file.unlink()
+    cluster.up()
+    accept()
+    before = balances()
+    wait_until_a_checkpoint_is_stored(cluster)
+    cluster.down()
+    flags = ["--trust-seat", 0] if survivors == "stores" else []
+    if flags:
+        lose_every_replica(cluster)
+    assert "--accept-lost-history" in cluster.run("recover", *flags, check=False).stderr
+    assert ("Complete" in cluster.run("recover", *flags, "--accept-lost-history").stdout) != bool(flags)
+    cluster.up()
+    assert balances() == before
+    accept()
+    sealed = vault_of(cluster, 0)["sealed"]
+    seal_segments(cluster)
+    wait_until("later segments are safe", lambda: dropped_below(cluster) > sealed)
 
 
 def test_an_acceptance_covers_a_loss_of_the_newest_segment(new_cluster):

@@ -5,7 +5,9 @@ import shutil
 import pytest
 from keelhold import Gateway, Payment
 
-from harness import PATIENCE_S, stores, wait_until
+from harness import PATIENCE_S, keelhold, stores, wait_until
+from harness.trace import Row
+from test_restore import stored_heights
 
 SEGMENT = 64
 
@@ -22,6 +24,17 @@ def pay(cluster, new_gateway, key, count):
 
 def stored_entries(cluster, seat):
     return cluster.json("audit", "--store", stores.store_of(cluster, seat))["entries_from_store"]
+
+
+def wait_until_a_checkpoint_is_stored(cluster):
+    """Of all that has been paid. A replica takes one only after many requests."""
+    height, earlier = int(cluster.seat(0)["executed"]), len(stored_heights(cluster, 0))
+
+    def is_stored():
+        cluster.ask(2000 * [Row(0, cluster.shape.spare_gateway(0), "balance", 0)])
+        return any(stored >= height for stored in stored_heights(cluster, 0)[earlier:])
+
+    wait_until("seat 0 has stored a later checkpoint", is_stored)
 
 
 def lose_every_replica(cluster):
@@ -76,6 +89,30 @@ def test_a_later_clusters_stores_are_not_restored_under_the_earlier_genesis(new_
     backup.rename(cluster.dir)
     lose_every_replica(cluster)
     assert "this genesis file does not know" in cluster.run("recover", "--trust-seat", 0, check=False).stderr
+
+
+@pytest.mark.soak
+def test_stores_kept_through_three_recoveries_are_restored_only_under_the_last_genesis(new_cluster, new_gateway):
+    cluster = new_cluster(segment_bits=6, doors=0)
+    cluster.down()
+    backup = cluster.home / "backup"
+    for life in range(4):
+        for file in cluster.dir.glob("hosts/*-vault*/agent.toml"):
+            file.write_text(file.read_text() + 'checkpoint_period = "2s"\n')
+        cluster.up()
+        pay(cluster, new_gateway, f"life-{life}", 70)
+        end = cluster.json("balance", 0)["position"]
+        wait_until_a_checkpoint_is_stored(cluster)
+        cluster.down()
+        lose_every_replica(cluster)
+        if life == 2:
+            shutil.copytree(cluster.dir, backup, symlinks=True, ignore=shutil.ignore_patterns("stores", "hosts", "lost-*"))
+        if life < 3:
+            cluster.run("recover", "--trust-seat", 0, "--keep-stores")
+    examine = ["recover", "--examine", "--trust-seat", 0]
+    assert cluster.json(*examine)["stores_end"]["position"] == end
+    named = [flag for seat in range(4) for flag in ("--store", f"{seat}={stores.store_of(cluster, seat)}")]
+    assert "this genesis file does not know" in keelhold(*examine, "--dir", backup, *named, check=False).stderr
 
 
 def test_a_lost_account_number_is_not_given_to_another_member(new_cluster, new_gateway):

@@ -13,7 +13,7 @@ class QuietBackups : public StoreScenario {
     FileStore reader(store(seat));
     const std::vector<u64> slots = checkpoint_slots(reader).value();
     if (slots.size() < 2) return std::nullopt;
-    const auto begun = checkpoints_of_slot(stage().cluster(), slots.front(), reader).value();
+    const auto begun = checkpoints_of_slot(stage().cluster().id(), slots.front(), reader).value();
     const auto pages = read_checkpoint(begun.at(0), reader);
     if (!pages) return std::nullopt;
     return StateMachine::restore(stage().cluster(), *pages)->chain().header.journal_size;

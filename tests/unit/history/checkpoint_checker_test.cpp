@@ -30,8 +30,8 @@ struct StoredCheckpoints : testing::Test {
   }
 
   Expected<Snapshot> read_newest() {
-    return read_checkpoint(checkpoints_of_slot(test.cluster(), checkpoint_slots(store)->at(0), store)->at(0),
-                           store);
+    return read_checkpoint(
+        checkpoints_of_slot(test.cluster().id(), checkpoint_slots(store)->at(0), store)->at(0), store);
   }
 
   void SetUp() override { restart(); }
