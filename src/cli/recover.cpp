@@ -85,7 +85,7 @@ void report_end_of_stores(const std::optional<EndOfStores>& end, Output& output)
       {"checkpoint", end->checkpoint ? nlohmann::ordered_json(end->checkpoint->value) : nullptr},
       {"checkpoints_passed_over", end->checkpoints_passed_over}};
   output.say(
-      "STORES ALONE: they had the entries before position {0}, up to {1}. Whatever was saved from position "
+      "STORES ALONE: the trusted seat had the entries before position {0}, up to {1}. Whatever was saved from position "
       "{0} on is "
       "LOST, with any "
       "admission or revocation, and so is every request that was in flight.",

@@ -51,10 +51,37 @@ tl::unexpected<Error> disputed(std::string_view what) {
       what);
 }
 
-tl::unexpected<Error> disputed(const Remains& remains, const Trail& trail, const LockChoices& choices) {
+// Operators trust a seat that a refusal names, and would lose whatever it lacks.
+struct FurthestSegments {
+  explicit FurthestSegments(const Remains& remains) {
+    for (const auto& [range, disk] : remains.segments) {
+      if (range.end > end) seats.clear();
+      end = std::max(end, range.end);
+      if (range.end == end) seats.insert(disk.seat);
+    }
+  }
+
+  SegmentNumber end = 0;
+  std::set<Seat> seats;
+};
+
+// Nothing unless a store has more than the longest log leads to.
+std::string stores_beyond_logs(const Cluster& cluster, const Remains& remains) {
+  const auto longest = std::ranges::max_element(remains.reach, {}, [](const auto& one) { return one.second; });
+  if (longest == remains.reach.end()) return "";
+  const Trail trail = follow_trail(cluster, remains, longest->first);
+  const FurthestSegments furthest(remains);
+  if (!trail.state || furthest.end <= trail.state->ledger().journal().sealed()) return "";
+  return fmt::format(". But that is only {} entries, and seats {} are FURTHER AHEAD, with {} in their segments",
+                     trail.state->ledger().journal().size(), furthest.seats,
+                     furthest.end * cluster.segment_entries());
+}
+
+tl::unexpected<Error> disputed(const Cluster& cluster, const Remains& remains, const Trail& trail,
+                               const LockChoices& choices) {
   std::string what;
   for (const LogFlaw& flaw : trail.flaws) what += to_string(flaw) + "; ";
-  what += *trail.dispute;
+  what += *trail.dispute + stores_beyond_logs(cluster, remains);
   if (!trail.is_dispute_about_locks) return disputed(what);
   if (!choices.accepted.empty()) {
     const Seat furthest = std::ranges::max(choices.accepted, {}, [&](Seat seat) {
@@ -213,11 +240,7 @@ class Salvager {
         how);
   }
 
-  SegmentNumber segments_end() const {
-    SegmentNumber end = 0;
-    for (const auto& [range, disk] : remains_.segments) end = std::max(end, range.end);
-    return end;
-  }
+  SegmentNumber segments_end() const { return FurthestSegments(remains_).end; }
 
   Expected<> take_journal(const Journal& followed) {
     for (SegmentNumber number = 0; number < followed.sealed(); ++number) {
@@ -283,7 +306,8 @@ class Salvager {
           std::ranges::all_of(ahead, is_unfollowed))
         return false;
       return disputed(fmt::format("nothing confirms {}, and seats {} claim segments up to {}",
-                                  segment_name(sealed()), ahead, segment_name(segments_end() - 1)));
+                                  segment_name(sealed()), FurthestSegments(remains_).seats,
+                                  segment_name(segments_end() - 1)));
     }
     used_trust_ = true;
     if (!ahead.contains(*orders_.trusted)) {
@@ -427,7 +451,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
   Trail& trail = checked.dispute ? believed : checked;
   if (orders.refuse_damage) KEELHOLD_TRY(check_damage(cluster, *remains, trail, orders.trusted));
   if (believed.dispute)
-    return orders.trusted ? failure("{}", *believed.dispute) : disputed(*remains, believed, orders.locks);
+    return orders.trusted ? failure("{}", *believed.dispute) : disputed(cluster, *remains, believed, orders.locks);
   if (checked.dispute && orders.trusted && !believed.state && remains->survivors.contains(*orders.trusted)) {
     return failure(
         "seat {} has no intact checkpoint: trust another, or remove the replicas' disks to recover from "

@@ -60,6 +60,23 @@ TEST_F(Salvages, StoredCheckpointsThatAreAheadOfTheOnlyLogAreNotPassedOver) {
   EXPECT_GT(kept_entries().size(), behind + 30);
 }
 
+TEST_F(Salvages, ARefusalNamesTheStoreThatIsFurthestAhead) {
+  begin();
+  pay_for(300ms);
+  stage().run_for(2s);
+  machines(3).cut_power();
+  pay_for(600ms);
+  stage().run_for(2s);
+  cut_all_power();
+  const auto refusal_with = [&](std::vector<SurvivingDisk> disks, Seat store) {
+    disks.push_back(disks_of({store}, Role::vault).front());
+    return salvage_from(disks).error().message;
+  };
+  EXPECT_THAT(refusal_with(disks_of({3}), 1), HasSubstr("seats {1} are FURTHER AHEAD"));
+  EXPECT_THAT(refusal_with(disks_of({3}, Role::vault), 1), HasSubstr("seats {1} claim segments"));
+  EXPECT_THAT(refusal_with(disks_of({1}, Role::replica), 2), testing::Not(HasSubstr("FURTHER AHEAD")));
+}
+
 TEST_F(Salvages, AnEmptyStoreIsNotTrustedBesideAFullOne) {
   begin();
   pay_for(100ms);
