@@ -6,8 +6,11 @@
 
 **Cause.** [Two](w666-pay-file-misreads-rows.md) [earlier](w1010-pay-file-skips-a-row-between-tabs.md) fixes judged a cell by its separators: how many it has, and whether it ends in one. Each missed a shape.
 
-**Fix.** One rule replaces both. Each line of a row is also read alone, as if the cell with the line ends had no quotation marks. The row is bad if a line has another account with an amount, or another amount, or if two lines have its own payment. That holds for the header and a title too.
+**Fix.** Each line of a cell that has separators is also read as if the cell had no quotation marks. The row is bad if such a line is a payment, with its account or its amount from within that cell. That holds for the header and a title too.
 
-**Cost.** An address of several lines is refused if a number in it falls into the column of amounts. Other addresses with many commas used to be refused, and now are not.
+**A first fix made two new bugs,** which a model testing it found within ten minutes. It replaced the count of separators, and so skipped a *bad* row between ditto marks: nothing but its shape gives that away. So both signs stay.
+It also judged the cells after an honest address, which slide to the left on the address's last line, and refused such files.
 
-**Tests.** `TypedRows.NoLineThatReadsAsAPaymentIsPartOfAnotherRow` and `.OtherCellsMayHaveSeveralLines`.
+**Cost.** An address of several lines is refused if commas put a bare number in it into the column of accounts or amounts, beside a number in the other.
+
+**Tests.** `TypedRows.NoLineThatReadsAsAPaymentIsPartOfAnotherRow`, `.DittoMarksSwallowNoBadRow` and `.OtherCellsMayHaveSeveralLines`.

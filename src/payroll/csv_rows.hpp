@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -12,9 +13,19 @@ struct CsvRow {
   std::size_t number = 1;  // as a spreadsheet counts them: empty ones too, and not the lines within a cell
   std::vector<std::string> cells;  // trimmed
   bool has_line_end = true;
-  // If a cell has a line end: the cells of each line, as they would be without that cell's quotation marks.
-  std::vector<std::vector<std::string>> lines;
+  // The cells that had a line end, by column, with any tabs at their ends.
+  std::map<std::size_t, std::string> of_several_lines;
 };
+
+// A line of a cell that has several, as it would be read without that cell's quotation marks.
+struct InnerLine {
+  CsvRow row;
+  // Its cells from `begin` to before `end` are from within that cell.
+  std::size_t begin = 0;
+  std::size_t end = 0;
+};
+
+std::vector<InnerLine> lines_within(const CsvRow& row, std::size_t column, char separator);
 
 // Gives each row that has any text to `take`, in order. It stops at a misplaced quotation mark, since the
 // rows after that cannot be told apart.

@@ -153,18 +153,16 @@ class RowReader {
   // Even if it is a bad one.
   bool looks_like_payment() const { return parse_whole_number(cell(credit)) && !cell(amount).empty(); }
 
-  // A line within the row that reads as another payment.
-  std::optional<std::string> swallowed_line() const {
-    bool has_met_itself = false;
-    for (const std::vector<std::string>& cells : row_.lines) {
-      const CsvRow line{.cells = cells};
-      const RowReader alone(header_, layout_, line);
-      const bool has_its_credit = alone.cell(credit) == cell(credit);
-      const bool has_its_amount = alone.cell(amount) == cell(amount);
-      const bool pays_another = alone.looks_like_payment() &&
-                                (!has_its_credit || (has_its_amount && std::exchange(has_met_itself, true)));
-      if (pays_another || (!has_its_amount && layout_.amounts.parse(alone.cell(amount))))
-        return fmt::to_string(fmt::join(cells, std::string(1, header_.separator)));
+  // A cell of several lines that may have swallowed rows. Bad ones show only by their separators.
+  std::optional<std::string_view> further_rows(bool is_below_header) const {
+    for (const auto& [column, whole] : row_.of_several_lines) {
+      const std::string_view text = std::string_view(whole).substr(0, whole.find_last_not_of(' ') + 1);
+      const auto separators = std::ranges::count(text, header_.separator);
+      if (separators == 0) continue;
+      // A ditto mark has a cell to itself, so a separator comes just before the one that closes.
+      const bool has_their_shape =
+          text.ends_with(header_.separator) || std::cmp_greater_equal(separators + 1, row_.cells.size());
+      if ((is_below_header && has_their_shape) || holds_payment(column)) return text;
     }
     return std::nullopt;
   }
@@ -195,6 +193,18 @@ class RowReader {
   }
 
  private:
+  bool holds_payment(std::size_t column) const {
+    return std::ranges::any_of(lines_within(row_, column, header_.separator), [&](const InnerLine& line) {
+      const auto is_within = [&](Field field) {
+        const std::size_t place = header_.columns.find(field)->second;
+        return line.begin <= place && place < line.end;
+      };
+      const RowReader alone(header_, layout_, line.row);
+      return (is_within(credit) || is_within(amount)) && alone.looks_like_payment() &&
+             layout_.amounts.parse(alone.cell(amount));
+    });
+  }
+
   std::string_view cell(Field field) const {
     const auto column = header_.columns.find(field);
     if (column == header_.columns.end() || column->second >= row_.cells.size()) return {};
@@ -257,14 +267,15 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
   bool has_spare_cell = header->row.cells.back().empty();
   std::set<std::size_t> unheaded;
   const auto add = [&](const CsvRow& row) {
+    const bool is_header = row.cells == header->row.cells;
     RowReader reader(*header, layout, row);
-    if (const auto line = reader.swallowed_line()) {
+    if (const auto text = reader.further_rows(!is_header && row.number > file.header_row)) {
       return file.bad_rows.push_back(
-          {row.number, fmt::format("{} may be a further row, between two stray quotation marks or ditto "
+          {row.number, fmt::format("{} may be further rows, between two stray quotation marks or ditto "
                                    "marks: remove those, or the cell's line breaks",
-                                   in_quotes(*line))});
+                                   in_quotes(*text))});
     }
-    if (row.cells == header->row.cells) return;
+    if (is_header) return;
     if (row.number < file.header_row) {
       if (reader.looks_like_payment())
         file.bad_rows.push_back({row.number, "it looks like a payment, but is above the header"});

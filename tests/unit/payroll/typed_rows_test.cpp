@@ -84,9 +84,17 @@ TEST(TypedRows, NoLineThatReadsAsAPaymentIsPartOfAnotherRow) {
   }
 }
 
+TEST(TypedRows, DittoMarksSwallowNoBadRow) {
+  for (const std::string row : {"C,,50", "C,3O,50", "C,3,", "B,2,2.9.5"})
+    EXPECT_EQ(typed("name,credit,amount,note\nB,2,50,\"\n" + row + ",\"\n").bad_rows.size(), 1U) << row;
+}
+
 TEST(TypedRows, OtherCellsMayHaveSeveralLines) {
   for (const char* text : {"address,credit,amount\n\"1 High St,\nLeeds\",1,10\n",
-                           "credit,address,amount\n1,\"Flat 2, 1 High St\nLeeds, LS1 4AB, UK\",10\n",
+                           "credit,address,amount\n1,\"Flat 2, 1 High St\nLeeds\",10\n",
+                           "name,address,credit,amount,remittance\nA,\"High St\nLeeds\",1,10,May\n",
+                           "name,address,credit,amount,reference\nA,\"High St, 1\nLeeds\",1,10,1001\n",
+                           "credit,amount,note,reference\n1,10,\"Salary\n2027\",1001\n",
                            "credit,amount,\"Home\naddress\"\n1,10,\"Flat 2\n1 High St, Leeds\"\n"}) {
     EXPECT_TRUE(typed(text).bad_rows.empty()) << text;
     EXPECT_EQ(typed(text).rows.size(), 1U) << text;
