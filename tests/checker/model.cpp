@@ -66,8 +66,18 @@ Outcome Model::settle(const Entry& entry) {
   return order(entry) ? ok : invalid;
 }
 
+// Entries of format 1 are in no window, and leave no debt.
+void Model::open_first_window() {
+  open_window_ = 1;
+  for (auto& [id, member] : members_) {
+    member.debt = 0;
+    member.totals = {};
+  }
+}
+
 // The export does not show where blocks begin, but a later time is a new one.
 void Model::follow_time(const Entry& entry) {
+  if (open_window_ == 0) open_first_window();
   require(entry.window == open_window_, "it is not in the open window");
   if (entry.type == Type::set_time && entry.outcome == ok) {
     ++era_;

@@ -120,6 +120,7 @@ class Model {
     return accounts_[transfer.debit].member != accounts_[transfer.credit].member;
   }
 
+  void open_first_window();
   void follow_time(const Entry& entry);
   bool is_due(const HoldRank& rank) const { return std::get<0>(rank) < era_ || std::get<1>(rank) <= time_; }
   void require_none_due() const;
@@ -173,7 +174,7 @@ class Model {
   int64_t set_back_from_ = 0;
   std::optional<uint64_t> expiries_;  // so far, while a block is known to have no other entry
 
-  uint64_t open_window_ = 1;
+  uint64_t open_window_ = 0;  // until an entry has one
   uint64_t settled_windows_ = 0;
   size_t totals_written_ = 0;  // while the open window is being closed
 

@@ -161,3 +161,20 @@ def test_every_record_is_checked(judge):
 
 def test_whole_journal_leaves_no_room_for_history(judge):
     assert judge("--whole-journal").stderr.startswith("invented transfer: entry 0,")
+
+
+def test_entries_of_format_1_count_in_no_window(judge):
+    def closing(paid):
+        count, start = paid // 5, "2027-01-09T20:00:00.000000Z"
+        return f"""\
+position,time,window,sequence,type,outcome,member,gateway,id,debit,credit,amount,debit_member,credit_member,net,related,details,\
+reference,end_to_end_id,remittance
+0,{start},,,transfer,ok,0,0,1,0,1,5,0,1,,,,,,
+1,{start},1,,transfer,ok,0,0,2,0,1,5,0,1,,,,,,
+2,{start},1,,window,ok,0,,,,,,,,,,paid_count={count} paid={paid} received_count=0 received=0 net=-{paid} funded=0 defunded=0,,,
+3,{start},1,,window,ok,1,,,,,,,,,,paid_count=0 paid=0 received_count={count} received={paid} net={paid} funded=0 defunded=0,,,
+4,{start},1,,window_closed,ok,,,,,,,,,,,,,,
+"""
+    records = ["10,10,20,0,transfer,2,0,1,5,ok,1,\n"]
+    assert judge(journal=closing(5), records=records).returncode == 0
+    assert "its totals are wrong" in judge(journal=closing(10), records=records).stderr
