@@ -13,6 +13,9 @@ The simulator shows one way to get there. Nothing slows the cluster for a succes
 takes 500 ms, beside 100 requests a second. The first is given up because it never got ready, the lease ends 10 s later, and the old replica is resumed. That test is expected to fail, for the ended lease alone.
 With a request every 2 s, the same successor is seated in 5 s. With jobs of 200 ms, the first successor was given up too, but no lease ended.
 
+It showed again at b2c66d52, with no surge: 500 requests a second on a period of 20 s, and three clusters on six cores. Every successor started from the same checkpoint, over 2,000 blocks back, and replayed about 200 blocks a second.
+Each was given up after 15 s, one of them as it reached the newest epoch, and the next began at that checkpoint again. Leases ended in several seats at once, and a transfer waited 24.7 s while no fault was played. Every answer was right.
+
 **What was tried.** No fix. [Seating a successor that is behind](../too-little-processor-time.md) once stopped the service, and slowing the cluster on a successor's word would let a hostile seat throttle it.
 To rule out a regression, run this at both commits, on a quiet machine:
 
