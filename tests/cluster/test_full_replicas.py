@@ -46,11 +46,14 @@ def test_transfers_are_refused_before_a_host_ends_its_replica_and_go_on_once_the
 def test_a_replica_that_halts_on_a_full_disk_is_reported_so(move_to_tmpfs, new_cluster):
     cluster = new_cluster()
     cluster.down()
-    drives = list(cluster.dir.glob("hosts/seat1-replica*/disks"))
+    drives = [home / "disks" for home in cluster.dir.glob("hosts/seat1-replica*")]
     for drive in drives:
         move_to_tmpfs(drive, "64m")
     cluster.up()
     load = cluster.start_load()
+    # A successor that had started before the disks filled would end the trouble before the warden logs it.
+    wait_until("the rebuild after the restart is over",
+               lambda: (seat := cluster.seat(1))["rebuilds"] and not (seat["rebuild"] or seat["kept"]))
     ballast = [disks.fill(drive) for drive in drives]
     wait_until("an alarm names the disk",
                lambda: any("replica_faulty" in line and "its disk is full" in line for line in cluster.log(1).splitlines()))
