@@ -24,16 +24,19 @@ Expected<> pay(const char* genesis_file, const char* key_file, const char* idemp
   // It reads as much of the book as the key needs: a minute for a new UUIDv7, and 31 days for any other text.
   BookPayer& payer = gateway.open_book({.book = gateway_id, .reach = max_key_lead});
 
-  const Time deadline = client.now() + 30s;
-  if (!client.run_until(gateway, [&] { return !payer.refusal(); }, deadline)) {
+  constexpr Duration patience = 30s;
+  if (!client.run_until(gateway, [&] { return !payer.refusal(); }, client.now() + patience)) {
     return failure("this run sent nothing: {}", gateway.trouble());
   }
 
   std::optional<PayAnswer> answer;
   payer.pay(
       {.key = idempotency_key, .operations = {MakeTransfer{.debit = own_account, .credit = 1, .amount = 25}}},
-      deadline, [&](PayAnswer told) { answer = std::move(told); });
-  client.run_until(gateway, [&] { return answer.has_value(); });
+      never, [&](PayAnswer told) { answer = std::move(told); });
+  payer.repeat_while_reading_back(
+      [&] { return client.run_until(gateway, [&] { return answer.has_value(); }, client.now() + patience); });
+  if (!answer) answer = PayAnswer{PayStatus::unknown};
+  if (answer->status == PayStatus::malformed) return failure("this run sent nothing: the key is empty");
   if (answer->status == PayStatus::other_contents || answer->status == PayStatus::discarded)
     return failure("that key stands for something else");
   if (answer->status == PayStatus::other_form)
@@ -45,7 +48,7 @@ Expected<> pay(const char* genesis_file, const char* key_file, const char* idemp
   fmt::print("transfer {}: {}\n", answer->result.id, to_string(answer->result.verdict));
 
   std::optional<ReadReply<AccountReply>> account;
-  gateway.balance(own_account, deadline, [&](auto read) { account = std::move(read); });
+  gateway.balance(own_account, client.now() + patience, [&](auto read) { account = std::move(read); });
   client.run_until(gateway, [&] { return account.has_value(); });
   if (!*account || (*account)->verdict != Verdict::ok) return failure("that verdict stands, but the balance could not be read");
   fmt::print("account {} holds {}\n", own_account, (*account)->balance);

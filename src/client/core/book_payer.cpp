@@ -54,7 +54,7 @@ BookPayer::BookPayer(Runtime& runtime, LedgerLink& link, Files* files, const Pay
 void BookPayer::pay(PayRequest request, Time deadline, OnAnswer done) {
   KEELHOLD_ASSERT(!request.is_old_key || options_.keeps_whole_book);
   Call call{.atomic = request.atomic, .operations = std::move(request.operations)};
-  if (!is_well_formed(call) || call_bytes(call.operations) > max_calls_bytes) {
+  if (request.key.empty() || !is_well_formed(call) || call_bytes(call.operations) > max_calls_bytes) {
     return done({PayStatus::malformed});
   }
   if (refusal_) return done({*refusal_});

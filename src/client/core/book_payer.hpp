@@ -12,7 +12,7 @@ namespace keelhold {
 inline constexpr Duration key_retention = std::chrono::days{31};
 
 struct PayRequest {
-  std::string key;  // any text, but see dated_key.hpp
+  std::string key;  // any text but an empty one; see dated_key.hpp
   bool atomic = false;
   std::vector<CallOperation> operations;  // a lone CancelKey cancels the key
   // For a key that an outbox of format 1 holds: it never expires. Needs PayerOptions::keeps_whole_book.
@@ -29,7 +29,7 @@ enum class PayStatus : u8 {
   other_contents,   // the key stands for another call
   already_decided,  // the same, for a cancellation
   other_form,       // the key was used in another form, as key_forms.hpp has them
-  malformed,        // it fails is_well_formed(), or is too long for one command
+  malformed,        // it has no key, fails is_well_formed(), or is too long for one command
 
   // None of these says that the key is unused. The caller repeats the request, here or at another gateway.
   unknown,       // the deadline passed, or the gateway was admitted anew
