@@ -6,7 +6,7 @@
 
 **Cause.** A run that sends a batch uses up the next key, under which a dead run's request could still pay. One that holds its rows back sent nothing, and took its read for final.
 
-**Fix.** Such a run cancels the next key. If a batch gets there first, it takes that in, and tries again. Until then the rows are `unknown`. A dry run sends nothing, so the advice asks for a real one.
+**Fix.** Such a run cancels the next key. If a batch gets there first, it takes that in, and tries again. Until then the rows are `unknown`. A run that ends early, as when the cluster is silent, had the same fault, and now calls every open row `unknown`. A dry run sends nothing, so the advice asks for a real one.
 
 **Cost.** One entry for each run that holds rows back.
 

@@ -151,6 +151,12 @@ void Payroll::finish_batch(const CallResult& result, bool is_replay) {
   batch_.clear();
 }
 
+void Payroll::give_up() {
+  for (PayrollRow& row : rows_) {
+    if (row.status == RowStatus::unpaid) row.status = RowStatus::unknown;
+  }
+}
+
 void Payroll::abandon_batch() {
   next_row_ = batch_.at(0);
   for (const std::size_t index : std::exchange(batch_, {})) rows_[index].status = RowStatus::unpaid;

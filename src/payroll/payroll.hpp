@@ -74,6 +74,8 @@ class Payroll {
   void finish_batch(const CallResult& result, bool is_replay);
   // The batch's key stands for another call.
   void abandon_batch();
+  // The run ends before the chain does, so another's batch may pay, or have paid, any unpaid row.
+  void give_up();
 
  private:
   std::vector<CallOperation> begin_closing();

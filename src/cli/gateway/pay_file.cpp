@@ -154,6 +154,7 @@ Expected<> settle(const PayFileOptions& options, const std::optional<PayrollName
     const auto show = [&] { bar.show(payroll.progress(), payroll.rows().size()); };
     KEELHOLD_TRY(run.catch_up(show));
     if (!options.is_dry_run) sent = run.pay(show);
+    if (!sent) payroll.give_up();
   }
   const Expected<> complete = report_payroll(payroll, output);
   const Expected<> written = options.report.empty() ? Expected<>() : write_report(payroll, options.report);

@@ -154,6 +154,18 @@ TEST(Payroll, NoRowIsCalledUnpaidWhileADeadRunsBatchCanPayIt) {
   }
 }
 
+TEST(Payroll, NorByARunThatEndsEarly) {
+  Chain chain;
+  chain.run({row(1, 7)});
+  Payroll cut_off({row(1, 7), row(2, 10)});
+  chain.catch_up(cut_off);
+  cut_off.begin_batch();
+  cut_off.abandon_batch();
+  cut_off.give_up();
+  EXPECT_EQ(cut_off.rows()[0].status, RowStatus::already_paid);
+  EXPECT_EQ(cut_off.rows()[1].status, RowStatus::unknown);
+}
+
 TEST(Payroll, AnAddedRowIsPaidWithItsOwnText) {
   Chain chain;
   chain.run({row(1, 5, "salary")});
