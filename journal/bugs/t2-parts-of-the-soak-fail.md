@@ -1,6 +1,44 @@
 # T2: Parts of `make soak` fail
 
-**Open.** The soak has not been run whole on format 2. Its last independent run was [a part of it at f2eb8bd3](../faults-against-operations.md), before the latest changes to admissions and wardens.
+**Open.** The soak has not been run whole since format 1.
+
+## The tests of real processes at b2c66d52
+Of the 237 that need no peak and are not in `test_faults.py`, 160 ran to their end. Up to eight ran at once on eight cores, on a machine with a load of 90 to 530. No checker reported a wrong answer or a loss.
+
+| Result | Tests | Which |
+|---|---|---|
+| Passed at once | 145 | All that are not named below, such as the fixtures, restored seats, old disks, the alarms, 24 attacks at seven seats, and the 42 minutes on the default schedule |
+| Failed as expected | 2 | The tests of [W920](w920-a-young-ledgers-upgrade-fills-a-mount-point.md) and [G680](g680-a-pause-costs-a-replica-its-witnesses.md) |
+| The test was wrong | 1 | [T1181](t1181-the-hostile-wardens-never-answer.md) |
+| Failed, and passed with fewer tests beside it | 5 | See the next table |
+| Failed, and never passed | 7 | See the table after that |
+| Not run | 77 | 18 attacks at seven seats and all 23 at four; `test_systemd.py`; `test_a_real_machine.py`; 23 of the 28 in `test_recover_is_killed.py`; all 11 in `test_upgrade_is_killed.py` |
+
+The last two files take 3 to 10 s for each of hundreds of kills. Eight cases of the last were stopped after a few minutes, and `in-place-pwrite64` after 70 minutes and over 570 kills. None had failed.
+[The overload's test](s370-what-an-overload-still-breaks.md), which counts as one at peak, ran too. It fails, and showed [S1180](s1180-payments-wait-behind-statements.md).
+
+| Failed on shared cores, then passed | The failure |
+|---|---|
+| `test_storm[light-4-crashes]` | 711 statements and resends were unanswered at the end |
+| `test_storm[light-4-hostile]`, twice | The members got no new verdict in 120 s, both times under `single-transfers` with the hostile seat's warden paused. In the second, others' payments took 8 to 17 s. It passed when nearly alone |
+| `test_storm[light-7-crashes]` | Payments stopped for four minutes, with one seat wiped. Starts took 5 to 10 s of a lease of 15 s, so the roll call seldom found the other six running at once. It ended by itself when their starts coincided, as in [R60](r60-slow-replicas-restart-out-of-step.md) |
+| `test_separate_machines.py` | Not all seats served within 120 s. Replicas' leases kept ending |
+| `test_s3.py`, `refuses-nonsense` | The S3 server timed out again and again, and its store was not whole in 120 s. **After one timeout, `segment_damaged` named the page that had timed out.** That looks like a false report, and was not followed up |
+
+Starvation is the likely cause of the next seven, but that was not shown: none ran on a quiet machine. They have no mark of an expected failure.
+
+| Never passed | The failure |
+|---|---|
+| `test_storm[light-7-hostile]` | No new verdict in 120 s, while leases kept ending |
+| `test_a_far_and_lossy_network_lets_a_seat_be_rebuilt` | p99 was 4.1 s, against a limit of 3.6. In an earlier run, `bench` could not connect |
+| `test_one_seats_slow_or_hung_disk_holds_up_nobody`, twice | Waits of 94 and 19 s. In both, the load generator itself fell far behind |
+| `test_losses_one_after_another` | A wait of 15 s, with the load generator up to 6 s late |
+| `test_siege.py`, at seven seats | A wait of 25 s, against a limit of 6 |
+| `test_a_leader_just_under_a_fixed_timeout_delays_everybody_and_stays`, twice | In the run that was read, a view changed with the defence off. No passing run of it is recorded here |
+| `test_only_impatient_gateways_resend_to_a_stalled_cluster` | Without the defence, 2,486 requests were never answered |
+
+## Format 2 and 155ac875
+The last independent run on format 2 was [a part of the soak at f2eb8bd3](../faults-against-operations.md).
 
 | | Parts |
 |---|---|
@@ -9,14 +47,7 @@
 | Not part of that run | Every case at peak; the other cases of `test_faults.py`; the storms, attacks, floods, drills and all other files; the other mutants and their searches of seeds; seeds above 18,200; `--day`; `spec/check --deep`; GoogleTest's soak suites |
 
 At 155ac875, all 42 soak cases of GoogleTest passed, and `scripts/build-releases` built both releases. About 80 of the 270 tests of real processes then ran, three at a time on four cores that others also used, at a load of 150 to 300.
-These failed there, and have not been run on a quiet machine:
-
-| Test | Failure |
-|---|---|
-| `test_history_is_served_again_when_the_stores_hosts_come_back_late` | Wardens waited seven minutes for a host, not five. They do not count the time in which they get no processor |
-| `test_one_fault_after_another`, both sizes | All seats were never seen voting at once. At seven, the logs show rebuilds that were slow and overlapped |
-| Five cases of `test_f_hostile_seats_gain_nothing` at seven seats | In two the attacker found no replica in its 5 s, and in one `audit` timed out. The others were not read |
-| `test_keys_that_the_ledger_has_forgotten_outlast_a_key_file_that_never_reached_the_disk` | The key files were not merged in 180 s |
+Nine failed there: the stores' hosts that come back late, `test_one_fault_after_another` at both sizes, the lost key file, and five attacks at seven seats. The first four passed at b2c66d52, as did every attack that ran.
 
 The runs below are of format 1.
 
