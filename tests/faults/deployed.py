@@ -34,6 +34,9 @@ class DeployedRun(lasting_faults.LastingFaults, changing_files.ChangingFiles, fa
         self.deployment.found(settings, self.gateways)
         for machine in self.deployment.machines.values():
             self.add_daemon(machine.config)
+            # stranger.cjs looks for the public keys where `up` has the homes.
+            (link := self.deployment.top / machine.home.relative_to(machine.dir)).parent.mkdir(exist_ok=True)
+            link.symlink_to(machine.home)
 
     def machine(self, unit):
         return self.deployment.machines[unit.name]

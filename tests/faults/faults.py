@@ -1106,7 +1106,7 @@ class Run:
     def strangers(self, _, lease=()):
         """Proofs of new keys, and unfinished or strange TLS messages behind them, at every port."""
         addresses = [f"{host}:{port}" for host, port in listening_addresses() if host != "127.0.0.1"]
-        outcomes = json.loads(subprocess.check_output(["node", HERE / "stranger.cjs", str(self.chance.random()), ",".join(addresses), self.dir, *lease]))
+        outcomes = json.loads(subprocess.check_output(["node", HERE / "stranger.cjs", str(self.chance.random()), ",".join(addresses), self.out / "cluster", *lease]))
         self.counts.update(outcomes)
         return str(outcomes)
 
