@@ -6,8 +6,12 @@
 
 **Cause.** The audit asked the cluster only about the segment in which the latest recovery ended. So it replayed those that the first had given up, and the next true entry broke a rule.
 
-**Fix.** It asks about every segment up to that one. After a copy or a saved state, an entry that breaks a rule is reported with that other possible cause, as a wrong root already was.
+**Fix.** It also asks wherever the genesis file says that positions leap. After a copy or a saved state, an entry that breaks a rule is reported with that other possible cause, as a wrong root already was.
 
-**Cost.** One query for each segment from before the latest recovery.
+**A first fix** asked about every segment up to the latest recovery. A model testing it showed that a good backup then failed if the cluster had lost a segment, which is just when the backup is needed.
 
-**Test.** `test_segments_that_an_earlier_recovery_gave_up_accuse_no_journal`.
+**What remains.** Recoveries by releases before 0.3.0 left no leap. There the audit still fails, but names the copy as a possible cause.
+
+**Cost.** One query for each recovery.
+
+**Test.** `test_segments_that_an_earlier_recovery_gave_up_accuse_no_journal`. Its last step holds the first fix's fault.

@@ -24,9 +24,11 @@ Expected<> StoreStream::read_next() {
     if (id.node.number == next_) roots.insert(id.root);
   }
   const u64 width = cluster_.segment_entries();
-  // The genesis file does not say where each earlier recovery ended.
-  const bool is_recovered = cluster_.genesis().descent && next_ <= cluster_.first_entries() / width;
-  const bool is_in_doubt = roots.size() > 1 || last_had_rivals_ || is_recovered;
+  // Positions leap where an earlier recovery may have given entries up.
+  const auto is_here = [&](const Leap& leap) { return leap.index / width == next_; };
+  const bool ends_a_cluster = (cluster_.genesis().descent && next_ == cluster_.first_entries() / width) ||
+                              std::ranges::any_of(cluster_.positions().leaps, is_here);
+  const bool is_in_doubt = roots.size() > 1 || last_had_rivals_ || ends_a_cluster;
   Expected<> outcome;
   for (const Digest& root : roots) {
     const StoredHistory::ChunkRun run = history_.chunks({{0, next_}, root}, 0, history_.shape().chunks());

@@ -24,3 +24,13 @@ def test_segments_that_an_earlier_recovery_gave_up_accuse_no_journal(new_cluster
     cluster.run("recover")
     cluster.up()
     assert cluster.json("audit", "--store", backup)["entries_from_store"] == SEGMENT
+
+    pay(cluster, new_gateway, "last", 4 * SEGMENT)
+    cluster.down()
+    later = shutil.copytree(stores.store_of(cluster, 1), cluster.home / "later")
+    lost = list(cluster.dir.glob("stores/*/segment/*/*/*/2-*"))
+    assert len(lost) >= 3
+    for file in lost:
+        file.unlink()
+    cluster.up()
+    assert cluster.json("audit", "--store", later)["entries_from_store"] >= 4 * SEGMENT
