@@ -6,27 +6,23 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 
 ## Open
 - [C980: A hostile warden makes honest seats look broken into](c980-a-warden-raises-forbidden-address-elsewhere.md)
-- [C1045: Replicas that full stores have filled never come back](c1045-full-replicas-never-come-back.md)
 - [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
 - [G880: One dead witness stops a seat, if another has never had a copy](g880-a-witness-that-never-had-a-copy.md)
 - [G940: A reboot during a rolling upgrade stops payments](g940-a-reboot-in-a-rolling-upgrade.md)
-- [G1019: After a power cut, one seat from an old snapshot stops the cluster](g1019-one-old-seat-after-a-power-cut.md)
-- [R85: A log file whose last frame is damaged is removed](r85-a-damaged-last-frame-is-removed.md)
+- [G1120: After a power cut, a seat that is only partly restored stops the cluster](g1120-a-half-restored-seat-after-a-power-cut.md)
 - [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
 - [R490: In some seeds the cluster stays stopped](r490-seeds-in-which-the-cluster-stays-stopped.md)
 - [R741: After a restart, honest gateways are called a flood](r741-honest-gateways-are-called-a-flood.md)
 - [R912: A disk whose mark is in lost history is never wiped](r912-a-mark-in-lost-history.md)
 - [R995: `join` is silent about hosts that came later](r995-join-is-silent-about-later-hosts.md)
-- [R1020: A seat whose machines come from several snapshots stays out](r1020-snapshots-that-agree-on-no-state.md)
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
 - [S431: After a surge on a starved machine, leases end](s431-a-surge-on-a-starved-machine-ends-leases.md)
 - [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
 - [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
-- [W907: Intact chunks behind a hole are called lost](w907-chunks-behind-a-hole-are-misnumbered.md)
 - [W920: A young ledger's upgrade fills a mount point](w920-a-young-ledgers-upgrade-fills-a-mount-point.md)
-- [W1017: A restore under an earlier genesis file gives up what every store has](w1017-a-restore-under-the-earlier-genesis.md)
+- [W1101: `recover` names a seat that is behind a store](w1101-recover-names-a-seat-behind-a-store.md)
 
 ## Wrong answers and lost data
 - [W1: A key pays again after `outbox resume`](w1-a-key-pays-again-after-resume.md)
@@ -182,6 +178,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W865: After `recover --into`, a repeated `transfer` pays twice](w865-recover-into-forgets-untold-transfers.md)
 - [W866: The TypeScript client drops a field that is NaN, and pays](w866-typescript-drops-a-number-that-is-nan.md)
 - [W904: A clerk gets the receipt of another position](w904-a-clerk-gets-another-positions-receipt.md)
+- [W907: Intact chunks behind a hole are called lost](w907-chunks-behind-a-hole-are-misnumbered.md)
 - [W911: A restart forgets that a disk is old](w911-a-restart-forgets-that-a-disk-is-old.md)
 - [W914: An old copy of a store counts at once after an empty one](w914-an-old-copy-after-an-empty-store.md)
 - [W915: `pay-file` takes the first part of an amount that is cut twice](w915-an-amount-that-is-cut-twice.md)
@@ -196,10 +193,13 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W1012: An empty page hands back a cursor that a recovery can fool](w1012-a-cursor-without-its-hash.md)
 - [W1013: `pay-file` reports a paid row as unpaid](w1013-a-paid-row-is-reported-unpaid.md)
 - [W1014: An order with `--json` that is killed cannot be asked about](w1014-a-killed-order-with-json-funds-twice.md)
+- [W1017: A restore under an earlier genesis file gives up what every store has](w1017-a-restore-under-the-earlier-genesis.md)
 - [W1030: Repeating a lost settlement clears debts that were never paid](w1030-a-lost-windows-number-is-given-out-again.md)
 - [W1031: The TypeScript client passes over options that it does not know](w1031-the-typescript-client-passes-over-options.md)
+- [W1100: A hole in history stops every recovery](w1100-a-hole-in-history-stops-every-recovery.md)
 - [W1200: `pay-file` calls rows unpaid that a dead run still pays](w1200-unpaid-rows-are-paid-later.md)
 - [W1201: `pay-file` skips a short row between ditto marks in the first column](w1201-ditto-marks-in-the-first-column.md)
+- [W1204: The C++ library takes an empty key](w1204-the-library-takes-an-empty-key.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
@@ -237,6 +237,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [C750: Long texts take a replica past its bound on memory](c750-long-texts-pass-a-replicas-memory-bound.md)
 - [C751: The drills' images are approved without a word](c751-drill-images-are-approved-without-a-word.md)
 - [C991: A revoked key keeps its member's room at a door](c991-a-revoked-key-keeps-its-members-room.md)
+- [C1045: Replicas that full stores have filled never come back](c1045-full-replicas-never-come-back.md)
 
 ## Stalls by hostile seats
 - [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
@@ -280,6 +281,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S881: After an overload, statements keep the vaults overloaded](s881-look-ups-collapse-after-an-overload.md)
 - [S883: Slow syncs and packet loss stopped release 0.1.0](s883-slow-disks-and-lossy-links-rerun.md)
 - [S990: Attested headers escape a warden's limit on checks](s990-headers-escape-a-wardens-limit-on-checks.md)
+- [S1180: After an overload, a gateway's payments wait behind its member's statements](s1180-payments-wait-behind-statements.md)
 
 ## Rebuilds that stop
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
@@ -331,6 +333,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R75: A recovery into another directory on one machine never serves](r75-a-recovery-into-another-directory-never-serves.md)
 - [R80: Junk on every vault host of a seat is never wiped](r80-junk-on-every-vault-host-stays.md)
 - [R81: Junk that leaves a seat's vaults just enough room to run is never wiped](r81-junk-beside-a-running-copy-stays.md)
+- [R85: A log file whose last frame is damaged is removed](r85-a-damaged-last-frame-is-removed.md)
 - [R86: Shards that are made faster than replicas are rebuilt get no links](r86-shards-outgrow-a-replicas-links.md)
 - [R177: Segments that vanish below their indexes are not looked for](r177-segments-vanish-below-their-indexes.md)
 - [R178: A quick repair or refill raises no alarm](r178-a-quick-repair-raises-no-alarm.md)
@@ -375,8 +378,13 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R978: A cut between two sites raises no alarm](r978-a-cut-link-raises-no-alarm.md)
 - [R997: Root's `join` and `deploy` shut the units out](r997-root-shuts-the-units-out.md)
 - [R1016: A host that ran on through its seat's restore ignores the warden](r1016-a-running-host-ignores-a-restored-warden.md)
+- [R1020: A seat whose machines come from several snapshots stays out](r1020-snapshots-that-agree-on-no-state.md)
 - [R1021: A seat that starts late costs another a rebuild](r1021-a-late-seat-costs-another-a-rebuild.md)
+- [R1121: A seat that is merely slow leads to `recover`](r1121-a-slow-seat-leads-to-recover.md)
+- [R1122: With slow disks and short leases, a waiting cluster does not say so](r1122-no-process-lives-to-raise-the-alarm.md)
+- [R1140: No alarm says that transfers are refused](r1140-no-alarm-says-that-transfers-are-refused.md)
 - [R1202: The guide says that a payee can rely on a hold](r1202-the-guide-overstates-a-hold.md)
+- [R1203: `audit --store` on an old backup accuses a sound journal](r1203-an-old-backup-accuses-the-journal.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
@@ -441,6 +449,9 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G996: `store accept` fails on a real deployment](g996-store-accept-fails-on-a-real-deployment.md)
 - [G1015: `pay-file --report` replaces a pipe](g1015-a-report-replaces-a-pipe.md)
 - [G1018: A list of images that comes without its programs stops the cluster](g1018-a-list-without-its-programs.md)
+- [G1019: After a power cut, one seat from an old snapshot stops the cluster](g1019-one-old-seat-after-a-power-cut.md)
+- [G1141: While payments are refused, the second health check says 200](g1141-a-second-health-check-says-200.md)
+- [G1205: The C++ example never pays in a long book](g1205-the-example-never-pays-in-a-long-book.md)
 
 ## Faults in tests and guides
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
@@ -464,3 +475,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T998: The images of a backup are refused](t998-a-backups-images-are-refused.md)
 - [T1160: Every fault run fails at its audit](t1160-every-fault-run-fails-its-audit.md)
 - [T1161: The careless member cancels a key in another book](t1161-the-careless-member-cancels-in-another-book.md)
+- [T1162: A fault run checks a receipt with a later `warden-list`](t1162-a-receipt-is-checked-with-a-later-list.md)
+- [T1163: The checker counts entries of format 1 into the first window](t1163-the-checker-counts-old-entries-into-window-1.md)
+- [T1181: The test's hostile wardens never answer](t1181-the-hostile-wardens-never-answer.md)
