@@ -8,6 +8,6 @@
 
 **Fix.** A store that cannot be read counts as one that may be ahead. Its error is shown if that makes f+1.
 
-**Test.** `Salvages.StoredCheckpointsThatAreAheadOfTheOnlyLogAreNotPassedOver`.
+**Test.** `LaterCheckpoints.ThatAreAheadOfTheOnlyLogAreNotPassedOver`.
 
 **Cost.** None.

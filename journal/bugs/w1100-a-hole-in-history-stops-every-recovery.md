@@ -19,3 +19,5 @@ Without the flag, a checkpoint behind an accepted loss is no longer passed over,
 
 **Tests.** `KeptStores.*PastAHoleInHistory` hold the ledger and the findings to those from the whole journal. Also `KeptStores.DoNotGiveUp*`, `.GetTheSegments*`, `.ATrustedSeatCannotRewrite*`, and in the soak `test_a_cluster_with_an_accepted_hole_is_recovered`.
 Mutants `recover-hole-hides-a-rewrite` and `recover-passes-over-accepted-hole`.
+
+**A bug in this fix.** A model testing it lost 150 of 690 transfers that three stores had in checkpoints, by trusting a seat that had been away. The check for later checkpoints still passed over those behind a hole. It now takes the flag too: `LaterCheckpoints.BehindAHoleAreNotPassedOverOnceTheHoleIsAccepted`.

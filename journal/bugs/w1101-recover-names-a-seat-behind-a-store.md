@@ -13,4 +13,4 @@ With stores alone it named both seats, with the end of the longer.
 
 **What remains.** Stored checkpoints do not count in that ranking. If the operators do trust the seat that is behind, the findings say NOT known, but not that up to f stores had more.
 
-**Test.** `Salvages.ARefusalNamesTheStoreThatIsFurthestAhead`.
+**Tests.** `Salvages.ARefusalNamesTheStoreThatIsFurthestAhead`. `LaterCheckpoints.OfOneStoreAreNamedWhenASeatMustBeTrusted` is expected to fail.

@@ -13,4 +13,4 @@ Taking the later checkpoint unasked was rejected: nothing in a store shows when 
 
 **Cost.** `recover` reads each seat's newest checkpoint that is later than its own state, one at a time.
 
-**Test.** `Salvages.StoredCheckpointsThatAreAheadOfTheOnlyLogAreNotPassedOver`.
+**Test.** `LaterCheckpoints.ThatAreAheadOfTheOnlyLogAreNotPassedOver`.

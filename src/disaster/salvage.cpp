@@ -332,7 +332,7 @@ class Salvager {
 
   // As with later segments, what f + 1 stores have is not given up unasked.
   Expected<> check_stored_checkpoints() const {
-    auto ahead = stored_sizes(cluster_, remains_, trail_);
+    auto ahead = stored_sizes(cluster_, remains_, trail_, orders_.accept_lost_history);
     std::erase_if(ahead, [&](const auto& one) { return one.second && *one.second <= reenactment_.size(); });
     if (ahead.size() < cluster_.weak_quorum()) return {};
     for (const auto& one : ahead) KEELHOLD_TRY(one.second);

@@ -73,12 +73,12 @@ Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains&
   return StoredState{{}, passed_over};
 }
 
-std::map<Seat, Expected<u64>> stored_sizes(const Cluster& cluster, const Remains& remains,
-                                           const Trail& trail) {
+std::map<Seat, Expected<u64>> stored_sizes(const Cluster& cluster, const Remains& remains, const Trail& trail,
+                                           bool accepts_loss) {
   std::map<Seat, Expected<u64>> sizes;
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
-    const auto stored =
-        newest_stored_state(cluster, remains, seat, trail.state ? trail.state->height() + 1 : Height{});
+    const auto stored = newest_stored_state(cluster, remains, seat,
+                                            trail.state ? trail.state->height() + 1 : Height{}, accepts_loss);
     if (!stored) sizes[seat] = in_context(fmt::format("the store of seat {}", seat), stored.error());
     if (stored && stored->state) sizes[seat] = stored->state->ledger().journal().size();
   }

@@ -20,8 +20,8 @@ Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains&
                                           Height min_height, bool accepts_loss = false);
 // How many entries that state has, for each seat whose stores have one from after the trail's.
 // A store that cannot be read may have one.
-std::map<Seat, Expected<u64>> stored_sizes(const Cluster& cluster, const Remains& remains,
-                                           const Trail& trail);
+std::map<Seat, Expected<u64>> stored_sizes(const Cluster& cluster, const Remains& remains, const Trail& trail,
+                                           bool accepts_loss = false);
 
 bool has_stored_checkpoint(const Remains& remains);
 

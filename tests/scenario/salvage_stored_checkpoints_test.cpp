@@ -5,6 +5,7 @@
 #include "disaster/later_clusters.hpp"
 #include "disaster/passed_over.hpp"
 #include "fakes/fake_store.hpp"
+#include "fakes/known_bug.hpp"
 #include "history/file_store.hpp"
 #include "history/store_marks.hpp"
 #include "history/stored_checkpoint.hpp"
@@ -20,27 +21,62 @@ void store_checkpoint(const Cluster& cluster, const CheckpointFile& file, StoreW
     ASSERT_TRUE(store_piece(checkpoint.piece(index), file.read_piece(index).value(), store).is_stored());
 }
 
-TEST_F(Salvages, StoredCheckpointsThatAreAheadOfTheOnlyLogAreNotPassedOver) {
-  begin(calm_plan({.segment_bits = 12}));
-  pay_for(30ms);
-  stage().run_for(100ms);
-  machines(3).cut_power();
-  const u64 behind = report(0).journal_size;
-  pay_for(100ms);
-  order_blocks_through(report(0).executed + 3 * stage().cluster().genesis().checkpoint_blocks);
-  stage().run_for(2s);
-  Files& files = machines(0).incumbent()->disk().files;
-  const auto file = CheckpointFile::open(files, newest_checkpoint(0).height()).value();
-  cut_all_power();
-
-  std::array<MemoryFiles, 2> contents;
-  std::deque<FileStore> readers(contents.begin(), contents.end());
-  std::vector<SurvivingDisk> stores;
-  for (FileStore& store : readers) {
-    store_checkpoint(stage().cluster(), file, store);
-    stores.push_back({static_cast<Seat>(stores.size()), nullptr, Role::vault, &store});
+// Seat 3 has been away. Two stores hold a later checkpoint, and nothing else.
+class LaterCheckpoints : public Salvages {
+ protected:
+  void fall_behind() {
+    pay_for(30ms);
+    stage().run_for(100ms);
+    machines(3).cut_power();
+    behind = report(0).journal_size;
+    pay_for(100ms);
+    order_blocks_through(report(0).executed + 3 * stage().cluster().genesis().checkpoint_blocks);
+    stage().run_for(2s);
+    Files& files = machines(0).incumbent()->disk().files;
+    const auto file = CheckpointFile::open(files, newest_checkpoint(0).height()).value();
+    cut_all_power();
+    for (MemoryFiles& content : contents) {
+      store_checkpoint(stage().cluster(), file, readers.emplace_back(content));
+      stores.push_back({static_cast<Seat>(stores.size()), nullptr, Role::vault, &readers.back()});
+    }
   }
 
+  u64 behind = 0;
+  std::array<MemoryFiles, 2> contents;
+  std::deque<FileStore> readers;
+  std::vector<SurvivingDisk> stores;
+};
+
+TEST_F(LaterCheckpoints, BehindAHoleAreNotPassedOverOnceTheHoleIsAccepted) {
+  begin();
+  fall_behind();
+  std::vector<SurvivingDisk> disks = disks_of({3});
+  disks.insert(disks.end(), stores.begin(), stores.end());
+  const auto refused = salvage(stage().cluster(),
+                               {.disks = disks,
+                                .opening_keys = stage().keys.gateway_keys(),
+                                .trusted = 3,
+                                .keep_stores = true,
+                                .accept_lost_history = true},
+                               [](const SealedSegment& /*segment*/) { return Expected<>{}; });
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("seats {0, 1} have later checkpoints"));
+}
+
+TEST_F(LaterCheckpoints, OfOneStoreAreNamedWhenASeatMustBeTrusted) {
+  begin(calm_plan({.segment_bits = 12}));
+  fall_behind();
+  std::vector<SurvivingDisk> disks = disks_of({3}, Role::replica);
+  disks.push_back(stores[0]);
+  const auto refused = salvage_from(disks);
+  ASSERT_FALSE(refused);
+  const KnownBug known("W1101");
+  EXPECT_THAT(refused.error().message, HasSubstr("seats {0} are FURTHER AHEAD"));
+}
+
+TEST_F(LaterCheckpoints, ThatAreAheadOfTheOnlyLogAreNotPassedOver) {
+  begin(calm_plan({.segment_bits = 12}));
+  fall_behind();
   std::vector<SurvivingDisk> disks = disks_of({3}, Role::replica);
   const Remains named = read_remains(stage().cluster(), disks).value();
   EXPECT_TRUE(ChosenDisks(stage().cluster(), named, 3, {})
