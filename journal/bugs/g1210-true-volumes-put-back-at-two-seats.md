@@ -8,6 +8,12 @@
 
 The same happens if the snapshots are from before the seats' last rebuilds. The alarm is then `votes_lost` from the start, and itself says to put a true disk back.
 
-**Open.** The runbook says to put the volumes back at no more than f seats, which ends both alarms. The other restored seat's successor is then still there, and it catches up.
+**Fix.** A warden whose replica does not vote signs a handover only once a read of the ledger, asked for when the successor was ready, has been answered (`may_commit_soon`). A cluster that can order the handover can order the read.
 
-**Test.** `VolumesPutBack.AfterSeatsAwaitedLetTheClusterGoOn` and `AfterVotesLostLetTheClusterGoOn` are expected to fail. `BeforeAnySuccessorIsReadyLetTheClusterGoOn` leaves the trigger out, and the two `AtOneSeat` cases follow the runbook.
+The first attempt asked for the read before every handover. It also worked, but four `Handovers` scenarios, which lose the messages of the next block, then caught the read's block in place of the handover's. A seat whose replica votes needs no repair, so planned rebuilds were left as they are.
+
+**Cost.** A rebuild after a fault waits for one more block.
+
+**What is left.** A handover that was signed just before the cluster stopped still waits, and so does one of a seat whose replica votes. So the runbook still says to put volumes back one seat at a time.
+
+**Test.** `VolumesPutBack.AfterSeatsAwaitedLetTheClusterGoOn` and `AfterVotesLostLetTheClusterGoOn` fail without the fix. The two `AtOneSeat` cases follow the runbook. Mutant: `handover-signed-in-a-standstill`.

@@ -318,6 +318,7 @@ void ReplicaKeeper::start_successor(Rebuild& rebuild) {
   rebuild.successor = ++state_.last_incarnation;
   rebuild.last_start = runtime_.now();
   must_reach_.reset();
+  offer_read_.reset();
   state_.last_host = place->host;
   Disk& disk = state_.replicas.emplace_back(ReplicaDisk{{*rebuild.successor, *place}}).disk;
   pool_.start(disk, rebuild.last_variant);
@@ -349,9 +350,19 @@ void ReplicaKeeper::tend_successor(Rebuild& rebuild, ReplicaDisk& successor) {
     }
     return;
   }
-  if (!has_drained(rebuild)) return;
+  if (!may_commit_soon() || !has_drained(rebuild)) return;
   successor.offered = true;
   runtime_.info("handing over from incarnation {} to {}", state_.seated, successor.disk.incarnation);
+}
+
+// A handover cannot be taken back. One that waited in a stopped cluster would commit after its repair, which
+// may have replaced the successor's disk. A seat whose replica votes needs no such repair.
+bool ReplicaKeeper::may_commit_soon() {
+  const ReplicaDisk* incumbent = state_.replica(state_.seated);
+  const ReplicaReport* report = incumbent != nullptr ? pool_.replica_report(incumbent->disk) : nullptr;
+  if (report != nullptr && report->phase == ReplicaPhase::voting) return true;
+  if (!offer_read_) offer_read_ = watch_.read_ledger();
+  return watch_.has_read(*offer_read_);
 }
 
 // A successor that has met only other successors believes that it has caught up.

@@ -49,6 +49,7 @@ class ReplicaKeeper : Keeper {
   void abandon(Rebuild& rebuild, ReplicaDisk& successor, std::string_view why);
   bool is_abandoned(const ReplicaDisk& replica) const;
   void tend_abandoned();
+  bool may_commit_soon();
   bool has_drained(Rebuild& rebuild);
   bool claims_standstill() const;
   bool has_stood_still_for(Duration length) const;
@@ -75,6 +76,7 @@ class ReplicaKeeper : Keeper {
   Time roll_answered_;                // since when its roll call has lacked only a change of view
   Time awaits_seats_since_ = never;   // in any process since the seat last voted
   std::optional<Height> must_reach_;  // attested when the successor was started, or first after that
+  std::optional<u64> offer_read_;     // of the ledger, asked for when the successor was ready
 
   // How far the incumbent has come, while that is short of the attested header.
   struct Lag {

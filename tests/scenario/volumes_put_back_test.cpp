@@ -1,7 +1,6 @@
 // Seats 0 and 1 run from snapshots for a while, and the cluster stands still. Then the operators put the true
 // volumes back on every machine of one, or of both.
 
-#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -82,7 +81,6 @@ TEST_F(VolumesPutBack, AfterSeatsAwaitedLetTheClusterGoOn) {
   ASSERT_FALSE(is_answered_within(30s));
   ASSERT_TRUE(both_raise("seats_awaited"));
   swap_volumes({0, 1});
-  const KnownBug known("G1210");
   EXPECT_TRUE(goes_on());
 }
 
@@ -91,7 +89,6 @@ TEST_F(VolumesPutBack, AfterVotesLostLetTheClusterGoOn) {
   ASSERT_FALSE(is_answered_within(30s));
   ASSERT_TRUE(both_raise("votes_lost"));
   swap_volumes({0, 1});
-  const KnownBug known("G1210");
   EXPECT_TRUE(goes_on());
 }
 
