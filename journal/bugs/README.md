@@ -452,6 +452,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G1019: After a power cut, one seat from an old snapshot stops the cluster](g1019-one-old-seat-after-a-power-cut.md)
 - [G1141: While payments are refused, the second health check says 200](g1141-a-second-health-check-says-200.md)
 - [G1205: The C++ example never pays in a long book](g1205-the-example-never-pays-in-a-long-book.md)
+- [G1210: Putting two restored seats' true volumes back stops the cluster for good](g1210-true-volumes-put-back-at-two-seats.md)
 
 ## Faults in tests and guides
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)

@@ -14,6 +14,8 @@ Format 2 marks no store, so one case cannot be told: no segment is sealed, and t
 
 **The second fix** asks the machine. What mounts a volume over the store at the next boot is its line in `/etc/fstab`. So no store is begun below such a line's mount point while nothing is mounted there: not by `upgrade`, even with `--vault`, nor by `provision` or `join`, nor by an agent that has no record of the place. That also guards a new cluster's first start.
 
+A model testing that fix found two faults. A line of one word, or a blank one with a Windows line end, stopped every new store; such lines are now passed over. And `ReadWritePaths=` makes any directory look mounted to the agent, so the guide now has systemd mount the volume first.
+
 We rejected two more. An agent cannot fetch the files from under a later mount, since the kernel lets no unprivileged process look there. And a store on its parent's file system is the default, so that shows nothing.
 
 **Still open** for a volume that `/etc/fstab` does not list, such as one with a mount unit of its own. We ran 2f7ca2cf to see what it leaves in a store before the first segment: an empty directory, and nothing about it in any home. So no check can tell that store from a mount point.

@@ -73,7 +73,7 @@ Expected<> check_no_volume_is_due(const fs::path& path) {
     const auto lies_on_it = [&](const fs::path& place) {
       return (place / "").native().starts_with((fs::path(entry.mnt_dir) / "").lexically_normal().native());
     };
-    if (std::ranges::none_of(places, lies_on_it)) continue;
+    if (!fs::path(entry.mnt_dir).is_absolute() || std::ranges::none_of(places, lies_on_it)) continue;
     const auto point = mount_point_of(entry.mnt_dir);
     if (point && *point == fs::canonical(entry.mnt_dir, error)) continue;
     return failure("nothing is mounted at {}, where {} has a volume: mount it, or take its line out",

@@ -86,7 +86,7 @@ def test_nothing_is_written_into_the_mount_point_of_a_stores_volume(mounts, new_
 
 def list_in_fstab(scratch, volume, point):
     """Only this test sees it: ask for `mounts`."""
-    (scratch / "fstab").write_text(f"{volume} {point}/ none bind 0 0\n/dev/none {point}-other ext4 defaults 0 0\n")
+    (scratch / "fstab").write_text(f"\r\nstray\n{volume} {point}/ none bind 0 0\n/dev/none {point}-other ext4 defaults 0 0\n")
     subprocess.run(["mount", "--bind", scratch / "fstab", "/etc/fstab"], check=True)
 
 
