@@ -10,6 +10,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G880: One dead witness stops a seat, if another has never had a copy](g880-a-witness-that-never-had-a-copy.md)
 - [G940: A reboot during a rolling upgrade stops payments](g940-a-reboot-in-a-rolling-upgrade.md)
 - [G1120: After a power cut, a seat that is only partly restored stops the cluster](g1120-a-half-restored-seat-after-a-power-cut.md)
+- [G1220: After a recovery past a hole, an intact key cache pays no text key](g1220-text-keys-after-a-recovery-past-a-hole.md)
 - [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
 - [R490: In some seeds the cluster stays stopped](r490-seeds-in-which-the-cluster-stays-stopped.md)
 - [R741: After a restart, honest gateways are called a flood](r741-honest-gateways-are-called-a-flood.md)

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fakes/known_bug.hpp"
 #include "unit/client_core/payer_world.hpp"
 
 namespace keelhold::fakes {
@@ -32,6 +33,17 @@ class MissingHistory : public testing::Test {
     const TransferId last_id = world.last_id();
     for (u64 number = 0; number < paid; ++number) status_of(fmt::format("key-{}", number));
     EXPECT_EQ(world.last_id(), last_id);
+  }
+
+  // The key file's last entries are lost, and the recovery gives up nothing.
+  void recover_past_a_hole() {
+    pay_more(3 * ring);
+    process->run_for(2min);
+    process.reset();
+    world.recover(world.ledger->steps().size());
+    options.payer.cluster = {1};
+    start();
+    process->lost_ids = {1, paid};
   }
 
   PayStatus status_of(const std::string& key) { return process->pay(request_of(key)).status; }
@@ -75,6 +87,26 @@ TEST_F(MissingHistory, AFileFromBeforeARecoveryWaitsForItsProof) {
   EXPECT_FALSE(is_healthy());
   process->withholds_pages = false;
   EXPECT_EQ(status_of("new"), PayStatus::decided);
+}
+
+TEST_F(MissingHistory, AFileThatEndsInAHoleOutlivesARecovery) {
+  recover_past_a_hole();
+  process->run_for(2min);
+  expect_none_pays_again();
+  const KnownBug known("G1220");
+  EXPECT_EQ(status_of("new"), PayStatus::decided);
+  EXPECT_TRUE(is_healthy());
+}
+
+TEST_F(MissingHistory, ARecoveryPastAHoleStopsNoNewDatedKeyAndNoKeyOnceTheHoleIsFilled) {
+  recover_past_a_hole();
+  process->run_for(2min);
+  for (u64 number = 0; number < 3 * ring; ++number)
+    ASSERT_EQ(status_of(uuid_v7(world.scheduler.now(), number)), PayStatus::decided);
+  process->lost_ids = {};
+  EXPECT_EQ(status_of("new"), PayStatus::decided);
+  EXPECT_TRUE(is_healthy());
+  expect_none_pays_again();
 }
 
 TEST_F(MissingHistory, ADraftDoesNotOutliveTheEntriesThatItWasMadeFrom) {
