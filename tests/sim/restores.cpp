@@ -40,9 +40,9 @@ bool add_flags(const std::string& refusal, Seat seats, SalvageOrders& orders) {
 // Restored machine by machine, a seat may have a disk that its warden does not know, or too few copies of its
 // member's votes. That member may not be called unfit, so nobody answers a roll call there.
 bool cannot_answer(const SeatMachines& seat) {
-  if (seat.has_alarm([](const Alarm& alarm) { return alarm.name == "unknown_disk"; })) return true;
   const std::optional<SeatMachines::Room> room = seat.incumbent();
-  Process* process = room ? room->process() : nullptr;
+  if (!room) return seat.has_alarm([](const Alarm& alarm) { return alarm.name == "unknown_disk"; });
+  Process* process = room->process();
   return process != nullptr && process->replica()->report().disk.lacks_copies && seat.lacks_copies();
 }
 
