@@ -72,6 +72,7 @@ class Ingress {
     std::optional<LaneWriter::Place> packed;
     Time packed_at;        // only if it is traced
     bool is_lost = false;  // it was executed, and its result never came
+    std::map<u32, CallerId> others;  // by member: wardens and operators that have sent it too
   };
 
   void on_submit(CallerId caller, Request request);
@@ -83,6 +84,7 @@ class Ingress {
   void on_forged(const Digest& request);
   void give_up_on_lost_results();
   void refuse_pending();
+  void tell_callers(const Pending& pending, const Refusal& refusal);
 
   Verifier& verifier_;
   Runtime& runtime_;

@@ -172,6 +172,18 @@ TEST_F(OpenDoor, AsksForARequestAgainWhenItsResultWasLost) {
   EXPECT_EQ(answers(), 1U);
 }
 
+TEST_F(OpenDoor, AnswersAWardensReadThoughAnotherEchoesItBeforeAndAfter) {
+  const Submit read{ledger_read({7})};
+  ask(call(keys.warden_key(3)), read);
+  const CallerId honest = call(keys.warden_key(2));
+  ask(honest, read);
+  for (int connection = 0; connection < 3; ++connection) ask(call(keys.warden_key(4)), read);
+  ASSERT_EQ(batches().size(), 1U);
+  tell({0, 2, 3}, execute(batches()[0]));
+  EXPECT_EQ(std::ranges::count(answered, honest), 1);
+  EXPECT_EQ(answers(), 3U) << "one for each key";
+}
+
 TEST_F(OpenDoor, LetsOneForgeryOfAnInstitutionIntoItsLaneAndNoSecond) {
   const auto forgery = [&](GatewayId gateway) {
     GatewayRequest request = keys.read_request(gateway, {ReadMember{}});

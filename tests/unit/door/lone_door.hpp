@@ -51,7 +51,10 @@ struct LoneDoor : fakes::SevenSeats, PeerLinks, CallerLinks {
   void send(std::span<const PeerId> peers, const PeerMessage& message) override {
     for (const PeerId peer : peers) sent[peer].messages.push_back(message);
   }
-  void send(CallerId /*caller*/, FromDoor message) override { told.push_back(std::move(message)); }
+  void send(CallerId caller, FromDoor message) override {
+    if (std::holds_alternative<Answer>(message)) answered.push_back(caller);
+    told.push_back(std::move(message));
+  }
   void close(CallerId /*caller*/) override {}
   void rest(CallerId /*caller*/, Time /*until*/) override { ++throttled; }
 
@@ -61,6 +64,7 @@ struct LoneDoor : fakes::SevenSeats, PeerLinks, CallerLinks {
   std::map<PublicKey, PeerId> links;
   std::map<PeerId, fakes::FakePeerLinks> sent;
   std::vector<FromDoor> told;
+  std::vector<CallerId> answered;
   std::size_t throttled = 0;
   CallerId last_caller = 0;
   BlockHeader header{.roster = Roster(seats, incarnation)};
