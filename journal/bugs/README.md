@@ -16,6 +16,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R741: After a restart, honest gateways are called a flood](r741-honest-gateways-are-called-a-flood.md)
 - [R912: A disk whose mark is in lost history is never wiped](r912-a-mark-in-lost-history.md)
 - [R995: `join` is silent about hosts that came later](r995-join-is-silent-about-later-hosts.md)
+- [R1231: A stop after many restores raises no alarm that names `recover`](r1231-no-alarm-names-recover.md)
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
 - [S431: After a surge on a starved machine, leases end](s431-a-surge-on-a-starved-machine-ends-leases.md)
 - [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
@@ -481,3 +482,4 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T1162: A fault run checks a receipt with a later `warden-list`](t1162-a-receipt-is-checked-with-a-later-list.md)
 - [T1163: The checker counts entries of format 1 into the first window](t1163-the-checker-counts-old-entries-into-window-1.md)
 - [T1181: The test's hostile wardens never answer](t1181-the-hostile-wardens-never-answer.md)
+- [T1232: A feed outruns the journal that the simulator checks it by](t1232-a-feed-outruns-the-simulators-journal.md)

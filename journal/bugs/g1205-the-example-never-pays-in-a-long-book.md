@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `long_book_test.cpp` holds the call that it now uses. The example's own long book takes minutes, and was played by hand.
+**Test.** `long_book_test.cpp` holds the call that it now uses. The first script passes, but its one run paid after 29 s, so it proves little.

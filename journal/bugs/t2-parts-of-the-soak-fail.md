@@ -37,6 +37,8 @@ Starvation is the likely cause of the next seven, but that was not shown: none r
 | `test_a_leader_just_under_a_fixed_timeout_delays_everybody_and_stays`, twice | In the run that was read, a view changed with the defence off. No passing run of it is recorded here |
 | `test_only_impatient_gateways_resend_to_a_stalled_cluster` | Without the defence, 2,486 requests were never answered |
 
+The last two passed on 0.3.2, on four cores. The first of them had counted [the founding's change of view](../the-cost-of-the-later-fixes.md#a-leader-that-was-not-deposed). [The last check](../checking-0-3-2.md) has the fault runs and the simulator's.
+
 ## Format 2 and 155ac875
 The last independent run on format 2 was [a part of the soak at f2eb8bd3](../faults-against-operations.md).
 

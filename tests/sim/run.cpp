@@ -265,8 +265,12 @@ RunResult run_restores(u64 seed, Verbosity verbosity) {
     expect(world, "a request is unanswered", step, serves);
     expect(world, "a seat does not vote again", rebuild_limit,
            [&] { return std::ranges::all_of(world.seats, &SeatMachines::is_voting); });
-    const auto checked = read_journal(stage, history_limit).and_then([&](const std::vector<Entry>& journal) {
-      return check_record(world.plan.shape.opening, world.record, journal);
+    // An entry that executes meanwhile can reach a feed, and so the record.
+    auto journal = read_journal(stage, history_limit);
+    while (journal && journal->size() < stage.watch.newest()->journal_size)
+      journal = read_journal(stage, history_limit);
+    const auto checked = journal.and_then([&](const std::vector<Entry>& entries) {
+      return check_record(world.plan.shape.opening, world.record, entries);
     });
     if (!checked) stage.fail("{}{}", checked.error().message, world.describe_seats());
   }

@@ -241,7 +241,7 @@ TEST(Paying, BadAndExcessRequestsAreRefusedAtOnceAndUseNoKey) {
   for (const auto& operations : {std::vector<CallOperation>{}, std::vector(1001, transfer_of(1)),
                                  std::vector(400, wordy), std::vector(1, bad_text)}) {
     EXPECT_EQ(rig.process.pay({"key", false, operations}).status, PayStatus::malformed);
-  EXPECT_EQ(rig.process.pay({"", false, {MakeTransfer{0, 1, 1}}}).status, PayStatus::malformed);
+    EXPECT_EQ(rig.process.pay({"", false, {MakeTransfer{0, 1, 1}}}).status, PayStatus::malformed);
   }
   const Reply batch = rig.process.begin({"batch", false, std::vector(3, transfer_of(1))});
   EXPECT_EQ(rig.process.pay(request_of("key")).status, PayStatus::busy);
