@@ -17,6 +17,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R912: A disk whose mark is in lost history is never wiped](r912-a-mark-in-lost-history.md)
 - [R995: `join` is silent about hosts that came later](r995-join-is-silent-about-later-hosts.md)
 - [R1231: A stop after many restores raises no alarm that names `recover`](r1231-no-alarm-names-recover.md)
+- [R1233: A repair by a vault that is leaving raises no alarm](r1233-a-leaving-vaults-repair-is-not-reported.md)
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
 - [S431: After a surge on a starved machine, leases end](s431-a-surge-on-a-starved-machine-ends-leases.md)
 - [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
