@@ -255,7 +255,8 @@ Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const E
   const bool resumes = options.progress != nullptr && !options.progress->empty();
   Auditor auditor(
       cluster, source, observer,
-      Replay(resumes ? Opening{} : cluster.genesis().opening, cluster.remembered_calls(), options.key_span));
+      Replay(resumes ? Opening{} : cluster.genesis().opening, cluster.remembered_calls(), options.key_span,
+             cluster.opening_version()));
   if (resumes) {
     KEELHOLD_TRY(auditor.resume(*options.progress, options.nets));
     if (options.on_resume) KEELHOLD_TRY(options.on_resume(auditor.state()));

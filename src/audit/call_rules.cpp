@@ -192,6 +192,16 @@ class Operation {
     return Verdict::ok;
   }
 
+  // From version 3 on, the debt after whichever settlement leaves the most. Only a hold outlasts that of the
+  // open window.
+  __int128 debt_under_cap() const {
+    __int128 debt = caller_.debt.value();
+    if (state_.version < 3) return debt;
+    __int128 most = debt;
+    for (const tail::Window& window : caller_.unsettled) most = std::max(most, debt += window.totals.net());
+    return right_.type() == EntryType::hold ? std::max(most, debt + caller_.window.net()) : most;
+  }
+
   // Of a valid one.
   Verdict judge_payment(std::optional<MemberId> credit_member, bool exceeds_quota) const {
     if (!owns(right_.debit)) return Verdict::forbidden;
@@ -199,7 +209,7 @@ class Operation {
     if (right_.amount > state_.accounts[right_.debit].available()) return Verdict::insufficient_funds;
     const MemberId payee = state_.accounts[right_.credit].member;
     const auto cap = caller_.limits.net_debit_cap;
-    if (cap && payee != caller_.id && caller_.debt.value() + right_.amount > *cap)
+    if (cap && payee != caller_.id && debt_under_cap() + right_.amount > *cap)
       return Verdict::exceeds_net_debit_cap;
     if (exceeds_quota) return Verdict::exceeds_quota;
     if (credit_member.value_or(payee) != payee) return Verdict::wrong_member;

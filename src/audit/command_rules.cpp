@@ -155,8 +155,16 @@ class Command {
     if (!number(is_date(set.not_before))) return {};
     if (right_.time < set.not_before) return failure("its time is earlier than the operators allowed");
     right_.amount = given_.amount;
-    if (const Time left{Duration(right_.amount)}; !is_date(left) || (state_.seed && left < state_.time))
+    const Time left{Duration(right_.amount)};
+    if (!is_date(left) || (state_.seed && left < state_.time))
       return failure("the time that it left is impossible");
+    for (Hold hold : state_.holds.all()) {
+      if (state_.version < 3 || hold.era < state_.era || hold.expires_at <= left) continue;
+      state_.holds.erase(hold);
+      ++hold.era;
+      hold.expires_at += right_.time - left;
+      state_.holds.insert(hold);
+    }
     ++state_.era;
     if (state_.seed && right_.time < state_.time) {
       state_.set_back_at = state_.position;
@@ -167,6 +175,8 @@ class Command {
 
   Expected<> operator()(tail::Version& raised) {
     if (!number(raised.version == state_.version + 1)) return {};
+    state_.version = raised.version;
+    if (raised.version <= 3) return {};
     return failure("it raises the ledger to version {}, which takes a later release to audit",
                    raised.version);
   }

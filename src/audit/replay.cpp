@@ -32,7 +32,8 @@ Expected<> check_none_is_due(const replay::State& state, Time time) {
 
 }  // namespace
 
-Replay::Replay(const Opening& opening, u64 ring, u64 key_span) {
+Replay::Replay(const Opening& opening, u64 ring, u64 key_span, LedgerVersion opening_version)
+    : opening_version_(opening_version) {
   state_.opening_institutions = opening.institutions;
   state_.money = opening.accounts * opening.balance;
   state_.keys = {.ring = ring, .span = std::max(ring, key_span)};
@@ -149,7 +150,7 @@ Expected<Entry> Replay::follow_format3(ByteView bytes) {
 }
 
 Expected<> Replay::begin_format3() {
-  state_.version = first_ledger_version;
+  state_.version = opening_version_;
   const auto founders = std::min<MemberId>(state_.opening_institutions, limits::members);
   std::set<MemberId> others;
   for (const replay::Account& account : state_.accounts.rows) {

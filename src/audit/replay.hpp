@@ -13,9 +13,9 @@ class Replay {
   // Each takes 80 bytes at times. This is a minute of a busy ledger, and years of a quiet one.
   static constexpr u64 default_key_span = u64{1} << 21;
 
-  // See KeyUses for the last two.
+  // See KeyUses for `ring` and `key_span`, and Cluster for `opening_version`.
   explicit Replay(const Opening& opening, u64 ring = limits::remembered_calls,
-                  u64 key_span = default_key_span);
+                  u64 key_span = default_key_span, LedgerVersion opening_version = first_ledger_version);
 
   void save(Bytes& out) const;
   // Takes what save() wrote, and trusts it.
@@ -48,6 +48,7 @@ class Replay {
   void complete_sides(Entry& right);
 
   replay::State state_;
+  LedgerVersion opening_version_ = first_ledger_version;
 };
 
 }  // namespace keelhold

@@ -119,7 +119,8 @@ Expected<> Reenactment::begin_format3(Time time) {
   if (old == nullptr) return {};
   if (!old->voids_for_skipped_ids().empty()) return broken();
   const Time ended = format1_ended_.value_or(journal_.size() > 0 ? time : Time{});
-  auto state = LedgerState::from(old->state(ended), {.capacity = cluster_.remembered_calls()});
+  auto state = LedgerState::from(old->state(ended), {.capacity = cluster_.remembered_calls()},
+                                 cluster_.opening_version());
   KEELHOLD_TRY(state);
   replay_.emplace<LedgerReplay>(std::move(*state));
   return {};

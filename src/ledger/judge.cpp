@@ -19,6 +19,7 @@ struct PaymentTerms {
   bool is_valid = true;
   Verdict of_return = Verdict::ok;
   bool is_within_quota = true;
+  bool is_hold = false;
   std::optional<MemberId> credit_member;
 };
 
@@ -36,6 +37,7 @@ class OperationJudge {
     const std::chrono::seconds timeout{hold.timeout_seconds};
     const Verdict verdict = judge_payment({.is_valid = timeout >= 1s && timeout <= limits::max_hold_timeout,
                                            .is_within_quota = member_.holds < member_.max_holds,
+                                           .is_hold = true,
                                            .credit_member = hold.transfer.details.credit_member});
     if (verdict == Verdict::ok) std::get<tail::Hold>(entry_.tail).expires_at = entry_.time + timeout;
     return verdict;
@@ -108,7 +110,7 @@ class OperationJudge {
     if (terms.of_return != Verdict::ok) return terms.of_return;
     if (blocks_debits(debit)) return Verdict::debit_blocked;
     if (debit.available() < entry_.amount) return Verdict::insufficient_funds;
-    if (credit.member != caller_ && exceeds_cap()) return Verdict::exceeds_net_debit_cap;
+    if (credit.member != caller_ && exceeds_cap(terms.is_hold)) return Verdict::exceeds_net_debit_cap;
     if (!terms.is_within_quota) return Verdict::exceeds_quota;
     const MemberId payee = state_.members()[credit.member].id;
     if (terms.credit_member.value_or(payee) != payee) return Verdict::wrong_member;
@@ -117,8 +119,12 @@ class OperationJudge {
     return verdict;
   }
 
-  bool exceeds_cap() const {
-    return member_.has_cap && member_.debt.value() > __int128{member_.net_debit_cap} - entry_.amount;
+  // A payment is settled with the open window, and a hold may outlast it.
+  bool exceeds_cap(bool is_hold) const {
+    if (!member_.has_cap) return false;
+    const __int128 debt =
+        state_.counters().version >= 3 ? state_.highest_debt(caller_, is_hold) : member_.debt.value();
+    return debt > __int128{member_.net_debit_cap} - entry_.amount;
   }
 
   Verdict judge_credit(const AccountRow& row) const {

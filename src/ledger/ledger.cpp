@@ -10,7 +10,7 @@ Ledger Ledger::open(const Cluster& cluster, std::span<const PublicKey> gateway_k
 }
 
 Expected<Ledger> Ledger::after(const Cluster& cluster, const Format1State& old, Journal journal) {
-  auto state = LedgerState::from(old, {.capacity = cluster.remembered_calls()});
+  auto state = LedgerState::from(old, {.capacity = cluster.remembered_calls()}, cluster.opening_version());
   KEELHOLD_TRY(state);
   return Ledger(ClearingLedger(std::move(*state)), std::move(journal));
 }

@@ -21,13 +21,15 @@ std::vector<MemberId> institutions_of(const Format1State& old) {
 
 }  // namespace
 
-Expected<LedgerState> LedgerState::from(const Format1State& old, const CallRing::Shape& ring) {
+Expected<LedgerState> LedgerState::from(const Format1State& old, const CallRing::Shape& ring,
+                                        LedgerVersion version) {
   KEELHOLD_ASSERT(ring.capacity <= limits::remembered_calls);
   LedgerState state;
   state.ring_ = CallRing(ring);
   state.holds_ = IndexedTable<HoldRow>(ring.seed);
   state.returns_ = IndexedTable<ReturnRow>(ring.seed);
-  state.counters_ = {.journal_size = old.journal_size,
+  state.counters_ = {.version = version,
+                     .journal_size = old.journal_size,
                      .next_serial = old.next_serial,
                      .era = old.era,
                      .format1_ended = old.time};
@@ -52,6 +54,16 @@ Expected<LedgerState> LedgerState::from(const Format1State& old, const CallRing:
   KEELHOLD_TRY(state.check_accounts());
   KEELHOLD_TRY(state.check_books());
   return state;
+}
+
+__int128 LedgerState::highest_debt(MemberIndex member, bool after_open_window) const {
+  __int128 debt = members_[member].debt.value();
+  __int128 highest = debt;
+  for (WindowNumber window = counters_.settled_windows + 1; window < open_window(); ++window) {
+    debt -= nets_[net_row(member, window)].value();
+    highest = std::max(highest, debt);
+  }
+  return after_open_window ? std::max(highest, debt + members_[member].totals.net()) : highest;
 }
 
 std::optional<MemberIndex> LedgerState::index_of(MemberId member) const {

@@ -42,7 +42,8 @@ class LedgerState {
   static constexpr std::size_t drops_per_return = 2;
 
   // Makes a member of each institution, and opens window 1.
-  static Expected<LedgerState> from(const Format1State& old, const CallRing::Shape& ring);
+  static Expected<LedgerState> from(const Format1State& old, const CallRing::Shape& ring,
+                                    LedgerVersion version = first_ledger_version);
   // Takes its pages from the front of `unread`. They are untrusted.
   static Expected<LedgerState> restore(UnreadPages& unread, const IndexSeed& seed);
 
@@ -70,6 +71,9 @@ class LedgerState {
   std::optional<HoldRow> due_hold(Time now) const;
   WindowNumber open_window() const { return windows_.size() + 1; }
   std::optional<MemberIndex> index_of(MemberId member) const;
+  // The highest that the member's debt will be, now or as its windows are settled in turn. With
+  // `after_open_window`, also once the open one has been closed and settled, which leaves only its holds.
+  __int128 highest_debt(MemberIndex member, bool after_open_window) const;
   // Null if unknown. Valid until the next apply().
   const MemberRow* find_member(MemberId member) const;
   // For an account that exists.

@@ -166,9 +166,10 @@ class LedgerState::Applier {
   }
 
   void operator()(const tail::SetTime& /*tail*/) {
+    const Time left{Duration(entry_.amount)};
+    if (counters_.version >= 3) carry_holds_over(left);
     ++counters_.era;
-    if (const Time left{Duration(entry_.amount)}; entry_.time < left)
-      counters_.block_set_back_from = std::max(counters_.block_set_back_from, left);
+    if (entry_.time < left) counters_.block_set_back_from = std::max(counters_.block_set_back_from, left);
     if (entry_.time >= counters_.last_time) return;
     counters_.set_back_at = position_;
     counters_.set_back_from = std::max(counters_.set_back_from, counters_.last_time);
@@ -219,6 +220,20 @@ class LedgerState::Applier {
       payer.holds += direction;
       if (state_.accounts_[hold.credit].member != account.member) payer.debt += amount;
     });
+  }
+
+  // Into the next era, each with the time that it had left. One that is due stays behind, and so stays due.
+  void carry_holds_over(Time left) {
+    std::vector<HoldRow> open;
+    for (u64 place = 0; place < state_.holds_.size(); ++place) {
+      if (const HoldRow hold = state_.holds_[place]; !hold.is_due(counters_.era, left)) open.push_back(hold);
+    }
+    for (HoldRow hold : open) {
+      state_.holds_.erase(hold.position);
+      hold.era = counters_.era + 1;
+      hold.expires_at = entry_.time + std::min<Duration>(hold.expires_at - left, limits::max_hold_timeout);
+      state_.holds_.insert(hold);
+    }
   }
 
   void pay() { pay(1, index_, index_); }

@@ -197,6 +197,9 @@ class Cluster {
   // The capacity of the first state's ring of calls. Only tests set another, so that it soon turns over.
   u64 remembered_calls() const { return remembered_calls_; }
   void set_remembered_calls(u64 calls) { remembered_calls_ = calls; }
+  // Of the first state. Only tests set another, so that they need no operators' order.
+  LedgerVersion opening_version() const { return opening_version_; }
+  void set_opening_version(LedgerVersion version) { opening_version_ = version; }
 
   // Every signature covers the cluster's id and a digest_of(), so it means nothing anywhere else.
   Signature sign(const SigningKey& key, const Digest& subject) const;
@@ -212,6 +215,7 @@ class Cluster {
   std::vector<SeatCharter> hosts_;
   SignedWardenList wardens_;
   u64 remembered_calls_ = limits::remembered_calls;
+  LedgerVersion opening_version_ = first_ledger_version;
 };
 
 }  // namespace keelhold

@@ -50,6 +50,7 @@ Cluster make_cluster(const ClusterShape& shape) {
   auto cluster = Cluster::from(std::move(genesis));
   KEELHOLD_ASSERT(cluster.has_value());
   cluster->set_remembered_calls(shape.remembered_calls);
+  cluster->set_opening_version(shape.opening_version);
   return std::move(*cluster);
 }
 

@@ -21,6 +21,7 @@ struct ClusterShape {
   u64 checkpoint_operations = 256;
   u16 door_hosts = 0;  // of each seat, with one bay each
   u64 remembered_calls = limits::remembered_calls;
+  LedgerVersion opening_version = newest_ledger_version;
 };
 
 // The same name and number always give the same key.

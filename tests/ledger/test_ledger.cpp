@@ -57,7 +57,8 @@ TestLedger::TestLedger(const LedgerShape& shape) : shape_(shape), ledger_(first_
 LedgerState TestLedger::first_state() const {
   std::vector<PublicKey> keys(shape_.opening.gateways);
   for (GatewayId gateway = 0; gateway < keys.size(); ++gateway) keys[gateway] = public_key(gateway);
-  return LedgerState::from(opening_state(shape_.opening, keys), {shape_.ring, IndexSeed{1}}).value();
+  return LedgerState::from(opening_state(shape_.opening, keys), {shape_.ring, IndexSeed{1}}, shape_.version)
+      .value();
 }
 
 LedgerOutput TestLedger::run(const LedgerInput& input) {

@@ -33,6 +33,7 @@ struct LedgerShape {
   // So account k and gateway k belong to member k % 3.
   Opening opening{.accounts = 12, .gateways = 6, .institutions = 3, .balance = 1000};
   u64 ring = limits::remembered_calls;
+  LedgerVersion version = first_ledger_version;
 };
 
 class TestLedger {

@@ -63,7 +63,9 @@ class Salvages : public Scenario {
   }
 
   void expect_clean_audit() {
-    Replay replay(stage().cluster().genesis().opening);
+    const Cluster& cluster = stage().cluster();
+    Replay replay(cluster.genesis().opening, cluster.remembered_calls(), Replay::default_key_span,
+                  cluster.opening_version());
     for (const ByteView entry : split_entries(entries)) {
       const auto applied = replay.apply(entry);
       ASSERT_TRUE(applied) << applied.error().message;

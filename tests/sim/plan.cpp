@@ -76,6 +76,8 @@ Plan draw_plan(u64 seed) {
     }
   }
   plan.has_operators = plan.break_ins == 0 && random.percent(33);
+  if (Random(seed ^ 0x3e2510).percent(plan.has_operators ? 60 : 15))
+    plan.shape.opening_version = first_ledger_version;
   plan.has_careless_member = !plan.is_siege && plan.break_ins == 0 && Random(seed).percent(25);
   if (plan.has_careless_member) ++plan.shape.opening.gateways;
   Random books(seed ^ 0xb00c5);

@@ -159,7 +159,7 @@ bool is_true(const MemberReading& reading, const replay::State& state) {
 Expected<> check_rules(const Opening& opening, const Record& record, Journal journal) {
   std::multimap<Position, const MemberReading*> readings;
   for (const SeenMember& seen : record.members) readings.emplace(seen.position, &seen.reading);
-  Replay replay(opening, record.ring);
+  Replay replay(opening, record.ring, Replay::default_key_span, record.opening_version);
   for (auto reading = readings.begin();;) {
     for (; reading != readings.end() && reading->first == replay.entries(); ++reading) {
       if (!is_true(*reading->second, replay.state()))

@@ -77,6 +77,7 @@ struct Record {
   std::set<u64> signed_serials;  // of operators' commands; operator_record.hpp has the rest
   std::vector<SeenMember> members;
   u64 ring = limits::remembered_calls;
+  LedgerVersion opening_version = first_ledger_version;
 
   void note_sent(const BookKey& key, const CallContents& contents, Time when);
   void note_sent(const Call& call, Time when) {

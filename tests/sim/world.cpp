@@ -9,6 +9,7 @@ World::World(u64 seed, const Plan& chosen, Verbosity verbosity)
     : plan(chosen), stage(seed, plan.shape, verbosity) {
   stage.network.weather = plan.weather;
   record.ring = plan.shape.remembered_calls;
+  record.opening_version = plan.shape.opening_version;
   stage.job_times = plan.job_times;
   for (Seat seat = 0; seat < plan.shape.seats; ++seat) {
     WardenSettings settings = plan.wardens;
