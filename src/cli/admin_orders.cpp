@@ -63,6 +63,8 @@ Expected<Matter> draft_order(const CLI::App& command, NumberedMotion order, cons
     order.serial = *next;
     // So that nobody signs an order that `submit` would refuse.
     if (!options.motion_file.empty()) KEELHOLD_TRY(check_order(cluster, order, options, desk, output));
+    if (const auto* settle = std::get_if<SettleWindow>(&order.action); settle && !options.motion_file.empty())
+      KEELHOLD_TRY(name_members_over_caps(desk, settle->window, output));
     return order;
   });
 }

@@ -2,6 +2,7 @@
 
 #include "admin/gateway_key_check.hpp"
 #include "base/overloaded.hpp"
+#include "cli/admin_windows.hpp"
 #include "cli/options.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/lists_in_force.hpp"
@@ -169,6 +170,16 @@ Expected<> report(const NumberedMotion& order, const order_outcome::Executed& ex
   return {};
 }
 
+// The order stands whatever becomes of this.
+void warn_of_caps(const NumberedMotion& order, OperatorDesk& desk, Output& output) {
+  const auto* settle = std::get_if<SettleWindow>(&order.action);
+  if (settle == nullptr) return;
+  if (const auto named = name_members_over_caps(desk, settle->window, output); !named) {
+    output.say("WARNING: it is not known whether that puts a member above its cap ({}). Submit it again to see.",
+               named.error().message);
+  }
+}
+
 Expected<> submit_order(const Cluster& cluster, const NumberedMotion& order,
                         const std::vector<OperatorSignature>& signatures, const AdminOptions& options,
                         std::string_view to_ask_again, Output& output) {
@@ -211,7 +222,9 @@ Expected<> submit_order(const Cluster& cluster, const NumberedMotion& order,
                    return failure(
                        "serial {} went to another order, so this one did nothing: propose it again", serial);
                  },
-                 [&](const Executed& executed) { return report(order, executed, output); }},
+                 [&](const Executed& executed) {
+                   return report(order, executed, output).map([&] { warn_of_caps(order, desk, output); });
+                 }},
       desk.execute({order.command(), signatures},
                    [&] { return check_order(cluster, order, options, desk, output); }));
 }

@@ -97,6 +97,31 @@ Expected<> check_window_is_meant(const Cluster& cluster, WindowNumber window,
   });
 }
 
+Expected<> name_members_over_caps(OperatorDesk& desk, WindowNumber window, Output& output) {
+  const auto answer = desk.window(window);
+  KEELHOLD_TRY(answer);
+  const std::optional<WindowStatement>& statement = *answer;
+  if (!statement || statement->state == WindowState::open) return {};
+  const bool is_settled = statement->state == WindowState::settled;
+  nlohmann::ordered_json named = nlohmann::ordered_json::array();
+  for (const auto& [member, totals] : statement->members) {
+    if (totals.net() <= 0) continue;
+    const auto read = desk.member(member);
+    KEELHOLD_TRY(read);
+    const std::optional<MemberReading>& reading = *read;
+    const std::optional<Amount> cap = reading ? reading->limits.net_debit_cap : std::nullopt;
+    if (!reading || !cap) continue;
+    const __int128 debt = reading->debt.value() + (is_settled ? 0 : totals.net());
+    if (debt <= *cap) continue;
+    named.push_back(
+        {{"institution", member}, {"debt", fmt::to_string(debt)}, {"net_debit_cap", fmt::to_string(*cap)}});
+    output.say("WARNING: with window {} settled, institution {} {} {}, which is above its cap of {}.", window,
+               member, is_settled ? "owes" : "would owe", debt, *cap);
+  }
+  output.json["over_cap"] = std::move(named);
+  return {};
+}
+
 Action close_window_command(CLI::App& command) {
   return window_action(command, close_window);
 }

@@ -15,4 +15,7 @@ Expected<> check_window_is_meant(const Cluster& cluster, WindowNumber window,
                                  std::optional<Position> closed_at, const AdminOptions& options,
                                  Output& output);
 
+// Names each member whose debt the settlement of this window lifts above its cap, or has lifted.
+Expected<> name_members_over_caps(OperatorDesk& desk, WindowNumber window, Output& output);
+
 }  // namespace keelhold::cli

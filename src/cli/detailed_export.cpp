@@ -133,7 +133,12 @@ struct TypedCells {
 
   void operator()(const tail::WindowClosed& closed) { add("window", closed.window); }
   void operator()(const tail::WindowSettled& settled) { add("window", settled.window); }
-  void operator()(const tail::SetTime& set) { add("not_before", exact_time(set.not_before)); }
+  void operator()(const tail::SetTime& set) {
+    add("not_before", exact_time(set.not_before));
+    // Only the holds of version 3 depend on it. An entry of format 1 lacks it.
+    if (is_ok() && entry.amount != 0) add("old_time", exact_time(Time{Duration(entry.amount)}));
+  }
+
   void operator()(const tail::Version& raised) { add("version", raised.version); }
 
   void operator()(const tail::Recovery& recovery) {

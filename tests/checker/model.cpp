@@ -80,6 +80,7 @@ void Model::follow_time(const Entry& entry) {
   if (open_window_ == 0) open_first_window();
   require(entry.window == open_window_, "it is not in the open window");
   if (entry.type == Type::set_time && entry.outcome == ok) {
+    if (version_ >= 3) carry_holds_over(entry.detail("old_time"), entry.time);
     ++era_;
     expiries_.reset();
     if (entry.time < time_) {
@@ -94,6 +95,28 @@ void Model::follow_time(const Entry& entry) {
   if (!expiries_) return;
   if (entry.type != Type::expiry) require_none_due();
   if (entry.type != Type::expiry || ++*expiries_ == expiries_per_block) expiries_.reset();
+}
+
+void Model::carry_holds_over(Wide old_time, Wide new_time) {
+  for (auto& [position, hold] : holds_) {
+    const auto [era, expiry, same] = hold.rank;
+    if (era < era_ || expiry <= old_time) continue;
+    hold_ranks_.erase(hold.rank);
+    hold.rank = {era_ + 1, new_time + (expiry - old_time), position};
+    hold_ranks_.insert(hold.rank);
+  }
+}
+
+// From version 3 on, that is each debt that a settlement can leave. A payment is settled with the open
+// window, and a hold is not.
+bool Model::passes_cap(const Member& caller, Wide amount, bool is_hold) const {
+  Wide debt = caller.debt + amount;
+  if (debt > caller.cap) return true;
+  if (version_ < 3) return false;
+  for (const auto& [window, net] : caller.nets) {
+    if ((debt += net) > caller.cap) return true;
+  }
+  return is_hold && debt + caller.totals.received - caller.totals.paid > caller.cap;
 }
 
 void Model::require_none_due() const {
@@ -235,7 +258,7 @@ Outcome Model::judge_payment(const Entry& entry, const Member& caller, bool is_p
   const auto& [gateway, id, debit, credit, amount] = entry.transfer;
   if (is_debit_blocked(debit)) return debit_blocked;
   if (accounts_[debit].balance - accounts_[debit].reserved < amount) return insufficient_funds;
-  if (caller.cap >= 0 && crosses_members(entry.transfer) && caller.debt + amount > caller.cap)
+  if (caller.cap >= 0 && crosses_members(entry.transfer) && passes_cap(caller, amount, entry.type == Type::hold))
     return exceeds_net_debit_cap;
   if (is_past_quota) return exceeds_quota;
   const uint32_t payee = accounts_[credit].member;

@@ -122,6 +122,8 @@ class Model {
 
   void open_first_window();
   void follow_time(const Entry& entry);
+  void carry_holds_over(Wide old_time, Wide new_time);
+  bool passes_cap(const Member& caller, Wide amount, bool is_hold) const;
   bool is_due(const HoldRank& rank) const { return std::get<0>(rank) < era_ || std::get<1>(rank) <= time_; }
   void require_none_due() const;
   Outcome expire(const Entry& entry);

@@ -11,7 +11,8 @@ namespace {
 
 class OwnBooks {
  public:
-  explicit OwnBooks(const Opening& opening) : money_(opening.accounts * opening.balance) {
+  OwnBooks(const Opening& opening, LedgerVersion version)
+      : version_(version), money_(opening.accounts * opening.balance) {
     for (AccountId account = 0; account < opening.accounts; ++account) {
       accounts_[next_account_++] = {static_cast<MemberId>(account % opening.institutions), opening.balance};
     }
@@ -163,7 +164,13 @@ class OwnBooks {
       ++payee.totals[window_].received_count;
     }
     const auto& cap = payer.limits.net_debit_cap;
-    if (cap && entry.type() != EntryType::capture) REQUIRE(debt(debit.member) <= *cap);
+    if (!cap || entry.type() == EntryType::capture) return {};
+    __int128 owed = debt(debit.member);
+    REQUIRE(owed <= *cap);
+    for (const auto& [window, totals] : payer.totals) {
+      if (version_ >= 3 && (window < window_ || entry.type() == EntryType::hold))
+        REQUIRE((owed += totals.net()) <= *cap);
+    }
     return {};
   }
 
@@ -232,8 +239,16 @@ class OwnBooks {
     } else if (entry.type() == EntryType::recovery) {
       REQUIRE(entry.amount > std::exchange(position_, entry.amount));
       REQUIRE(entry.credit > std::exchange(next_account_, entry.credit));
-    } else if (entry.type() == EntryType::set_time) {
+    } else if (entry.type() == EntryType::set_time && version_ < 3) {
       era_start_ = position_;
+    } else if (entry.type() == EntryType::set_time) {
+      expiries_.clear();
+      for (auto& [position, hold] : holds_) {
+        Time& expires_at = std::get<tail::Hold>(hold.tail).expires_at;
+        expiries_.emplace(expires_at += entry.time - Time{Duration(entry.amount)}, position);
+      }
+    } else if (const auto* raised = std::get_if<tail::Version>(&entry.tail)) {
+      version_ = raised->version;
     }
     return {};
   }
@@ -242,6 +257,7 @@ class OwnBooks {
   Position position_ = 0;
   AccountId next_account_ = 0;
   Position era_start_ = 0;
+  LedgerVersion version_;
   u64 serial_ = 0;
   WindowNumber window_ = 1;
   __int128 money_;
@@ -306,7 +322,7 @@ bool begins_with(const Snapshot& whole, const Snapshot& part) {
 }  // namespace
 
 Expected<> check_invariants(TestLedger& test) {
-  OwnBooks books(test.shape().opening);
+  OwnBooks books(test.shape().opening, test.shape().version);
   LedgerState applied = test.first_state();
   LedgerReplay replay(test.first_state());
   for (Position position = 0; position < test.journal().size(); ++position) {

@@ -121,7 +121,7 @@ NumberedAction RandomCommands::numbered_action() {
   if (draw < 95) return OpenAccounts{target, static_cast<u32>(random_.below(3))};
   if (draw < 97) return RevokeGateway{gateway()};
   if (draw < 99) return SetTime{random_.one_of({Time{}, Time{}, Time{-1s}})};
-  return RaiseVersion{first_ledger_version};
+  return RaiseVersion{random_.one_of({first_ledger_version, newest_ledger_version})};
 }
 
 StopAction RandomCommands::stop_action() {

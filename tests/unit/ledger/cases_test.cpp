@@ -415,6 +415,73 @@ TEST_F(LedgerCases, TheCapCoversUnsettledWindowsAndHolds) {
   EXPECT_EQ(does(0, MakeTransfer{0, 1, 61}), ok);
 }
 
+TEST_F(LedgerCases, UnderVersion2ASettlementCanLiftADebtOverItsCap) {
+  order(SetLimits{0, {.net_debit_cap = 100}});
+  done(1, MakeTransfer{1, 0, 500});
+  test.clerk(CloseWindow{1});
+  done(0, MakeTransfer{0, 2, 600});
+  order(SettleWindow{1});
+  EXPECT_EQ(debt(0), 600);
+}
+
+TEST_F(LedgerCases, TheCapHoldsAfterEachSettlement) {
+  order(RaiseVersion{3});
+  order(SetLimits{0, {.net_debit_cap = 100}});
+  done(1, MakeTransfer{1, 0, 500});
+  test.clerk(CloseWindow{1});
+  EXPECT_EQ(does(0, MakeTransfer{0, 2, 101}), exceeds_net_debit_cap);
+  done(0, MakeTransfer{0, 2, 60});
+  test.clerk(CloseWindow{2});
+  // The second window's debt counts, and not the first one's credit, since that is settled before it.
+  EXPECT_EQ(does(0, MakeTransfer{0, 2, 41}), exceeds_net_debit_cap);
+  done(0, MakeTransfer{0, 2, 40});
+  order(SettleWindow{1});
+  EXPECT_EQ(debt(0), 100);
+  order(SettleWindow{2});
+  done(0, MakeTransfer{0, 2, 60});
+}
+
+TEST_F(LedgerCases, ALaterWindowsCreditPaysForAnEarlierOnesDebt) {
+  order(RaiseVersion{3});
+  order(SetLimits{0, {.net_debit_cap = 100}});
+  done(0, MakeTransfer{0, 2, 100});
+  test.clerk(CloseWindow{1});
+  done(1, MakeTransfer{1, 0, 30});
+  test.clerk(CloseWindow{2});
+  EXPECT_EQ(does(0, MakeTransfer{0, 2, 31}), exceeds_net_debit_cap);
+  done(0, MakeTransfer{0, 2, 30});
+}
+
+TEST_F(LedgerCases, HoldsAloneStayWithinTheCap) {
+  order(RaiseVersion{3});
+  order(SetLimits{0, {.net_debit_cap = 100}});
+  done(1, MakeTransfer{1, 0, 500});
+  done(0, PlaceHold{{0, 2, 100}, 60});
+  // It would outlast the settlement of the open window, which a payment does not.
+  EXPECT_EQ(does(0, PlaceHold{{0, 2, 1}, 60}), exceeds_net_debit_cap);
+  done(0, MakeTransfer{0, 2, 499});
+  test.clerk(CloseWindow{1});
+  order(SettleWindow{1});
+  EXPECT_EQ(debt(0), 100);
+}
+
+TEST_F(LedgerCases, AHoldKeepsItsRemainingTimeWhenTheTimeIsSet) {
+  order(RaiseVersion{3});
+  const Time wrong = test.time() + days{365};
+  const Position captured = done(0, PlaceHold{{0, 1, 10}, 60});
+  const Position lapsing = done(0, PlaceHold{{0, 1, 20}, 60});
+  test.block(10s);
+  EXPECT_EQ(order(SetTime{wrong}), ok);
+  test.run(fakes::BlockStart{wrong + 20s, TestLedger::start + 30s});
+  done(1, CaptureHold{captured});
+  EXPECT_EQ(order(SetTime{}), ok);
+  EXPECT_EQ(test.time(), TestLedger::start + 30s);
+  test.block(30s - 1us);
+  EXPECT_EQ(row(0).reserved, 20U);
+  test.block(1us);
+  EXPECT_EQ(test.last_entry().tail, EntryTail(tail::Expiry{lapsing}));
+}
+
 TEST_F(LedgerCases, Windows) {
   done(0, MakeTransfer{0, 1, 70});
   done(1, MakeTransfer{1, 2, 20});
@@ -619,11 +686,12 @@ TEST_F(LedgerCases, TheVersionRisesByOneAndThisReleaseThenStops) {
   EXPECT_EQ(order(SetTime{Time{-1us}}), invalid);
   EXPECT_EQ(order(RaiseVersion{2}), invalid);
   EXPECT_EQ(order(RaiseVersion{4}), invalid);
-  EXPECT_TRUE(test.ledger().is_runnable());
   EXPECT_EQ(order(RaiseVersion{3}), ok);
+  EXPECT_TRUE(test.ledger().is_runnable());
+  EXPECT_EQ(order(RaiseVersion{4}), ok);
   EXPECT_FALSE(test.ledger().is_runnable());
   EXPECT_EQ(fakes::ledger_from(fakes::pages_of(test.ledger())).error().message,
-            "the ledger has version 3, which is from a later release");
+            "the ledger has version 4, which is from a later release");
 }
 
 }  // namespace

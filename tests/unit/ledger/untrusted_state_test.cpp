@@ -184,8 +184,9 @@ TEST_F(Replays, HoldNoMoreThanOneCall) {
 
 TEST_F(Replays, StopAtALaterVersion) {
   test.numbered(RaiseVersion{3});
+  test.numbered(RaiseVersion{4});
   test.call(0, CancelKey{});
-  EXPECT_EQ(accepted(test.journal()), 1U);
+  EXPECT_EQ(accepted(test.journal()), 2U);
 }
 
 TEST_F(Replays, NoticeAnyEntryThatIsLeftOutOrRepeated) {

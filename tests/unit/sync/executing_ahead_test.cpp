@@ -76,7 +76,7 @@ TEST_F(ExecutingAhead, HaltsOnlyAtTheBlockThatNeedsALaterRelease) {
   execute_ahead();
   execute_ahead();
   EXPECT_TRUE(takes_next_block());
-  EXPECT_EQ(executor.ledger_version(), first_ledger_version);
+  EXPECT_EQ(executor.ledger_version(), newest_ledger_version);
   EXPECT_FALSE(runtime.halted());
   EXPECT_FALSE(takes_next_block());
   EXPECT_TRUE(runtime.halted());
