@@ -93,7 +93,8 @@ def measure(cluster, script, options, record):
 
 def check(cluster, record):
     journal = cluster.home / "journal"
-    subprocess.run([KEELHOLD, "audit", "--dir", cluster.dir, "--export", journal], check=True, stdout=sys.stderr)
+    audit = subprocess.run([KEELHOLD, "audit", "--dir", cluster.dir, "--export", journal], stdout=subprocess.PIPE, text=True)
+    assert audit.returncode == 0, audit.stdout
     subprocess.run([CHECKER, "--journal", journal, record], check=True, stdout=sys.stderr)
 
 

@@ -7,19 +7,22 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import KEELHOLD, Process, paused, wait_until
 
+from .stalls import stalled
+
 OUTAGE_S = 3
 # A little less than a predecessor drains for on the default schedule.
 DRAIN_S = 2.95
 
 ACTIONS = """\
 kill-leader, pause-leader, cut-off-leader, kill-all, stop-quorum, kill-leader-in-handover,
-rebuild:WHO, attack:KIND:WHO, steal:KIND, without:DEFENCE.
+stall:SECONDS:WHO, stall-seats:SECONDS:WHO, kill-doors:WHO, rebuild:WHO, attack:KIND:WHO, doors:KIND:WHO, steal:KIND, without:DEFENCE.
+`stall` stops replicas and their wardens, and `stall-seats` all processes. `doors` is an attack that takes only doors.
 WHO is `leader`, `follower` or seats joined by `+`. An attack on `leader` or `follower` takes f seats.
 `steal` takes the keys of 150 more gateways, all of one institution."""
 
 
 def needs_drill(action):
-    return action.startswith(("attack:", "steal:", "without:", "cut-off-leader"))
+    return action.startswith(("attack:", "doors:", "steal:", "without:", "cut-off-leader"))
 
 
 class Script:
@@ -74,11 +77,35 @@ class Script:
         first = self.cluster.leader() + (2 if who == "follower" else 0)
         return [(first + step) % self.cluster.replicas for step in range(count)]
 
-    def _do_attack(self, kind, who):
+    def _do_attack(self, kind, who, *flags):
         for seat in self._seats(who, self.cluster.f):
             self.hostile_seats.append(seat)
-            self._keep_running("--seat", seat, "--persist", kind)
+            self._keep_running("--seat", seat, "--persist", *flags, kind)
         self._note("attack")
+
+    def _do_doors(self, kind, who):
+        self._do_attack(kind, who, "--only-doors")
+
+    def _do_kill_doors(self, who):
+        seats = self._seats(who, self.cluster.f)
+        for door in [Process.of(door["pid"]) for seat in self.cluster.seats() if seat["seat"] in seats for door in seat["doors"]]:
+            if door:
+                door.kill()
+        self._note("fault")
+
+    def _do_stall(self, seconds, who):
+        """With their wardens, or those would simply replace them."""
+        seats = self._seats(who, self.cluster.f + 1)
+        pids = [seat[role] for seat in self.cluster.seats() if seat["seat"] in seats for role in ("warden_pid", "pid")]
+        self._stall(filter(None, map(Process.of, pids)), seconds)
+
+    def _do_stall_seats(self, seconds, who):
+        self._stall(self.cluster.seat_processes(*self._seats(who, self.cluster.f)), seconds)
+
+    def _stall(self, processes, seconds):
+        with stalled(processes):
+            self._note("fault")
+            time.sleep(float(seconds))
 
     def _do_steal(self, kind):
         self._keep_running("--institution", 1, "--from-gateway", self.honest_gateways, kind)

@@ -12,6 +12,7 @@ DRILL = LOAD | {"gap": "longest_gap_ms", "offered": "offered", "sends": "sends"}
 
 REBUILDS = "--seconds 20 --rebuild-period 20s"
 SURGE_FROM_S, SURGE_S = 2, 30
+PEAK_ACROSS = "--cores 32 --rate 30000 --gateways 6000 --rebuild-period 60s --segment-bits 16 --at 5"
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,11 @@ def named(*figures: str) -> dict[str, str]:
 
 def trial(flags: str, columns: dict[str, str] = LOAD, timeout_s: int = 120) -> Case:
     return Case(f"trial.py {flags}", columns, timeout_s)
+
+
+def across(flags: str) -> Case:
+    columns = {"p50": "p50_ms", "p99": "p99_ms", "max": "max_ms", "stolen": "stolen_cores"}
+    return Case(f"across_sites.py {flags}", columns | named("unknown", "sends_per_row", "dials"), 360)
 
 
 def http(cases: str, columns: dict[str, str]) -> Case:
@@ -67,6 +73,11 @@ TARGETS = {
     "sites": {
         "far": Case("sites.py --seconds 10 --round-trip-ms 20", WAITS),
         "lossy": Case("sites.py --seconds 15 --round-trip-ms 30 --loss 0.01", WAITS),
+        **{name: across(f"{PEAK_ACROSS} --trigger {trigger}") for name, trigger in
+           {"across": "none", "silent": "attack:silent", "flood-carefully": "attack:flood-carefully"}.items()},
+        "stalls": across(f"{PEAK_ACROSS} --trigger attack:silent --stall-gap 5"),
+        "storm": across("--trigger attack:silent"),
+        "history-storm": across("--rate 12000 --gateways 8000 --history-percent 12 --trigger attack:silent+surge:3:4"),
     },
     "http": {
         "latency": http("bench,latency", {"bench_p50": "bench.p50_ms", "bench_p99": "bench.p99_ms",

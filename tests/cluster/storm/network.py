@@ -28,19 +28,27 @@ def own_network():
             assert libc.setns(usual.fileno(), CLONE_NEWNET) == 0
 
 
+def ip(*commands):
+    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+@contextmanager
+def delaying_device(name, milliseconds, table, build=BUILD):
+    """What a rule sends to that routing table arrives so much later. Yields the program that holds the packets."""
+    ip(f"tuntap add {name} mode tun", f"link set {name} up mtu 60000 txqueuelen 20000")
+    for device in "all", name:
+        for setting, value in ("route_localnet", 1), ("accept_local", 1), ("rp_filter", 0):
+            Path(f"/proc/sys/net/ipv4/conf/{device}/{setting}").write_text(str(value))
+    with subprocess.Popen([build / "bin" / "keelhold-delay", name, str(milliseconds)], stdin=subprocess.PIPE) as relay:
+        ip(f"route add 127.0.0.0/8 dev {name} table {table} src 127.0.0.1")
+        yield relay
+
+
 @contextmanager
 def round_trip(milliseconds, except_for):
     """Sends all loopback traffic, but that address's, through a device that delays it. For an own_network()."""
-    def ip(*commands):
-        subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
-
-    ip("tuntap add slow mode tun", "link set slow up mtu 60000 txqueuelen 20000")
-    for device in "all", "slow":
-        for setting, value in ("route_localnet", 1), ("accept_local", 1), ("rp_filter", 0):
-            Path(f"/proc/sys/net/ipv4/conf/{device}/{setting}").write_text(str(value))
-    with subprocess.Popen([BUILD / "bin" / "keelhold-delay", "slow", str(milliseconds // 2)], stdin=subprocess.PIPE):
-        ip("route add 127.0.0.0/8 dev slow table 100 src 127.0.0.1",
-           f"rule add pref 1 from {except_for} lookup local", f"rule add pref 2 to {except_for} lookup local",
+    with delaying_device("slow", milliseconds // 2, 100):
+        ip(f"rule add pref 1 from {except_for} lookup local", f"rule add pref 2 to {except_for} lookup local",
            "rule add pref 3 iif lo lookup 100", "rule add pref 4 lookup local", "rule del pref 0")
         yield
 
