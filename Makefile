@@ -1,6 +1,7 @@
 # make         installs missing Debian packages; builds build/bin/keelhold and every variant
 # make demo    the same, then runs a cluster for you to watch
-# make test    the same, then runs the tests
+# make test    the same, then runs the unit tests, the scenarios, some seeds and twenty real clusters
+# make test-all runs the other tests of CI: models, more seeds, sanitizers, fuzzers, and hundreds of real clusters
 # make check   builds and tests what differs from BASE (origin/main), with its mutants and its lint
 # make soak    runs the long tests: real processes, earlier releases, mutants, a larger model, a simulated day, many more seeds
 # make mutants plants each bug of tests/mutants, and sees a test fail; MUTANTS="NAME..." or MUTANTS="--part 3/8" for some
@@ -24,7 +25,7 @@ FUZZ_SECONDS ?= 600
 COMPILATIONS := gcc clang-cfi gcc-zeroing
 SANITIZERS := address thread
 
-.PHONY: all demo test check soak mutants fuzz drills bench package lint format packages configure programs test-programs test-tools lint-tools \
+.PHONY: all demo test test-all check soak mutants fuzz drills bench package lint format packages configure programs test-programs test-tools lint-tools \
   $(COMPILATIONS) $(SANITIZERS)
 
 # A build begins with a few headers and ends with one slow file, so a large machine runs three at once. Each gets
@@ -63,9 +64,14 @@ demo: all
 	build/bin/keelhold demo
 
 # The longest builds first.
-test: test-tools
-	@$(MAKE) $(AT_ONCE) address test-programs $(COMPILATIONS) thread
-	@scripts/run-tests $(CORES) $(CLUSTERS)
+test: packages
+	@rm -f build/times
+	@scripts/timed "building the programs and their tests" $(MAKE) $(AT_ONCE) test-programs $(COMPILATIONS)
+	@scripts/run-tests first $(CORES) $(CLUSTERS)
+
+test-all: test-tools
+	@scripts/timed "building under sanitizers" $(MAKE) $(AT_ONCE) address test-programs $(COMPILATIONS) thread
+	@scripts/run-tests rest $(CORES) $(CLUSTERS)
 
 check: test-programs lint-tools
 	@scripts/check --jobs $(JOBS) $(BASE)

@@ -13,6 +13,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster  # noqa: E402
+from harness.cluster import NEWEST_VERSION  # noqa: E402
 from harness.drive import Drive, own_mounts  # noqa: E402
 from harness.fixtures import Fixture  # noqa: E402
 from harness.gateway import HttpGateway  # noqa: E402
@@ -23,8 +24,15 @@ from storm.network import own_network  # noqa: E402
 SMALL_SEGMENT_BITS = 8
 
 
+def pytest_addoption(parser):
+    parser.addoption("--without-first", action="store_true", help="leave out the tests of first.txt, which `make test` runs")
+
+
 def pytest_collection_modifyitems(config, items):
     """Workers take the tests in a fixed, mixed order, so that a file of heavy ones does not run all at once."""
+    if config.getoption("--without-first"):
+        first = set(Path(__file__).with_name("first.txt").read_text().splitlines())
+        items[:] = [item for item in items if item.nodeid not in first]
     if hasattr(config, "workerinput"):
         items.sort(key=lambda item: zlib.crc32(item.nodeid.encode()))
 
@@ -112,6 +120,8 @@ def new_cluster(scratch, request):
     def start(kind=Cluster, **flags):
         if "history" not in flags:
             flags.setdefault("segment_bits", SMALL_SEGMENT_BITS)
+        if request.node.get_closest_marker("newest_version"):
+            flags.setdefault("version", NEWEST_VERSION)
         cluster = kind(Path(tempfile.mkdtemp(prefix="c", dir=scratch)), **flags)
         request.addfinalizer(cluster.destroy)
         cluster.up()

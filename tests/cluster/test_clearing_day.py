@@ -215,3 +215,9 @@ def test_the_guides_day_prints_what_the_guide_shows(scratch):
     said = run_script("".join(re.findall(r"(?<=\n\n)(?:    .*\n)+", page)), scratch)
     shown = re.findall(r"```\n(.*?)```", page, re.DOTALL)
     assert len(shown) == 4 and [block for block in shown if block not in said] == [], said
+
+
+def test_the_guides_move_cash_only_for_nets():
+    house, day = ((ROOT / "docs" / "operator" / page).read_text() for page in ("clearing.md", "clearing-day.md"))
+    assert "The house holds no cash" in house and "must not have the nets paid as well" in house
+    assert "Pay it out" not in house and "RTGS" not in day

@@ -157,6 +157,31 @@ def test_each_command_has_the_outcomes_that_the_guide_lists(new_cluster):
     assert house.cluster.json("audit")["money"] == 300 * 1000 + 2 - 1000
 
 
+def test_a_settlement_names_whom_it_puts_over_a_cap_and_version_3_puts_nobody_there(cluster):
+    house = House(cluster)
+
+    def spend_a_closed_credit(window):
+        assert house.pay(0, 1, 300) == house.clerk("close-window", "--window", window) == "ok"
+        return house.pay(1, 2, 400)
+
+    def settle(window, *flags):
+        return admin("settle-window", "--dir", cluster.dir, "--window", window, "--reference", "CB", *flags)["over_cap"]
+
+    assert house.outcome("set-limits", "--institution", 1, "--net-debit-cap", 100) == spend_a_closed_credit(1) == "ok"
+    over = [{"institution": 1, "debt": "400", "net_debit_cap": "100"}]
+    assert settle(1, "--propose", house.office / "settle") == over and settle(1) == over
+    assert house.clerk("close-window", "--window", 2) == "ok" and settle(2) == []
+    cluster.raise_version()
+    assert spend_a_closed_credit(3) == "exceeds_net_debit_cap" and settle(3) == []
+
+    hold = cluster.json("hold", 0, 2, 5, "--hold-timeout", 3600)["position"]
+    assert house.clerk("submit", house.signed("set-time", shows="version 2, THAT ENDS EVERY OPEN HOLD")) == "ok"
+    assert cluster.json("capture", hold, "--gateway", 0)["outcome"] == "ok"
+    cluster.run("audit", "--export", house.office / "rows", "--detailed")
+    (house.office / "empty").write_text(f"{cluster.shape.header()} first_position={cluster.position()}\n")
+    check_records(house.office / "rows", [house.office / "empty"])
+
+
 def test_bench_sends_a_share_of_its_transfers_as_holds_and_captures_each(cluster):
     assert cluster.json("bench", "--rate", 500, "--seconds", 1, "--holds", 10)["unknown"] == 0
     cluster.run("audit", "--export", cluster.home / "rows", "--detailed")

@@ -3,10 +3,14 @@
 import subprocess
 from contextlib import ExitStack
 
+import pytest
+
 from harness import Shape, wait_until
 from harness.attacker import Attacker
 from harness.processes import Process
 from harness.programs import ROOT
+
+pytestmark = pytest.mark.newest_version
 
 
 def doors_of(cluster):

@@ -1,4 +1,4 @@
-"""The steps of docs/operator/rolling-upgrades.md, under load, with a second build that differs in messages and in a record."""
+"""The steps of docs/operator/rolling-upgrades.md, under load, from the last release to this one, and from this to a made-up next."""
 
 import http.client
 import threading
@@ -7,8 +7,9 @@ import time
 import pytest
 
 from harness import KEELHOLD, Shape, disks, next_release, wait_until
+from harness.fixtures import needs_release, release_at
 from harness.gateway import dated_key, own_machine, payment
-from harness.programs import from_json, run
+from harness.programs import BUILD, from_json, run
 
 LONGEST_WAIT_S = 1
 
@@ -52,32 +53,81 @@ class Member(threading.Thread):
         return max(done - sent for sent, done, _ in self.answers)
 
 
+class Office:
+    """The operators, who have the new release."""
+
+    def __init__(self, cluster, program):
+        self.cluster, self.program = cluster, program
+
+    def __call__(self, *words, check=True):
+        return run(self.program, [*words, "--dir", self.cluster.dir], check)
+
+    def status(self):
+        return from_json(self("status", "--json").stdout)
+
+    def restart(self, seat, program):
+        self.cluster.restart_with(seat, program)
+        self.cluster.wait_until_whole()
+        wait_until("every seat is healthy", lambda: (now := self.status())["spare_healthy_seats"] == 1 and not any(
+            one["rebuild"] or one["alarms"] for one in now["seats"]))
+
+
+def two_gateways(cluster, new_gateway):
+    book = cluster.shape.spare_gateway(0)
+    machines = [own_machine(cluster, name, book) for name in ("first", "second")]
+    return [new_gateway(cluster, "--gateway", book, "--key", machine / "key", directory=machine) for machine in machines], book
+
+
+def longest_wait(load):
+    load.finish()
+    return max(row.done_us - row.due_us for row in load.rows()) / 1e6
+
+
+@needs_release
+def test_a_cluster_of_the_last_release_rolls_over_while_gateways_of_both_pay(troubled_cluster, new_gateway):
+    old = release_at("7164d066")
+    cluster = troubled_cluster(program=old, rebuild_period="40s", shape=Shape(accounts=2000, gateways=204, opening_balance=10**9))
+    office = Office(cluster, KEELHOLD)
+    gateways, book = two_gateways(cluster, new_gateway)
+    gateways[0].restart_with(old)
+    old_load, member = cluster.start_load(rate=1000), Member(gateways, book)
+
+    for seat in range(4):
+        office.restart(seat, KEELHOLD)
+    assert "is not ready for version 3" in office("admin", "raise-version", "--to", 3, check=False).stderr
+    office("admin", "approve-images", "--images", BUILD / "images")
+    wait_until("a period's rebuilds leave only this release", lambda: "every seat can run version 3" in office("status").stdout)
+    office.restart(2, old)
+    office.restart(2, KEELHOLD)
+    cluster.raise_version(3)
+    for seat in range(4):
+        cluster.rebuild(seat)
+    cluster.wait_for_progress()
+    waits = [longest_wait(old_load)]
+
+    cluster.program = KEELHOLD
+    new_load = cluster.start_load(rate=1000)
+    cluster.rebuild(cluster.leader())
+    waits += [longest_wait(new_load), member.finish(cluster)]
+    print("the longest waits of the old bench, the new bench, and HTTP, in seconds:", *waits)
+    assert "later release" in run(old, ["audit", "--dir", cluster.dir], check=False).stderr
+    cluster.verify()
+    assert not any(one["crashes"] for one in office.status()["seats"])
+
+
 @pytest.mark.soak
 def test_an_upgrade_rolls_under_load_and_peak_waits_stay_below_a_second(troubled_cluster, new_gateway):
     next_release.build()
     old, new = KEELHOLD, next_release.KEELHOLD
-    cluster = troubled_cluster(rebuild_period="60s", shape=Shape(accounts=2000, gateways=204, opening_balance=10**9))
-
-    def office(*words, check=True):
-        return run(new, [*words, "--dir", cluster.dir], check)
-
-    def status():
-        return from_json(office("status", "--json").stdout)
-
-    def restart(seat, program):
-        cluster.restart_with(seat, program)
-        cluster.wait_until_whole()
-        wait_until("every seat is healthy", lambda: (now := status())["spare_healthy_seats"] == 1 and not any(
-            one["rebuild"] or one["alarms"] for one in now["seats"]))
-
-    book = cluster.shape.spare_gateway(0)
-    machines = [own_machine(cluster, name, book) for name in ("first", "second")]
-    gateways = [new_gateway(cluster, "--gateway", book, "--key", machine / "key", directory=machine) for machine in machines]
+    cluster = troubled_cluster(version=3, rebuild_period="60s", shape=Shape(accounts=2000, gateways=204, opening_balance=10**9))
+    office = Office(cluster, new)
+    status, restart = office.status, office.restart
+    gateways, book = two_gateways(cluster, new_gateway)
     load, member = cluster.start_load(rate=3000), Member(gateways, book)
 
     for seat in range(4):
         restart(seat, new)
-    assert "the replica on seat0" in office("admin", "raise-version", "--to", 3, check=False).stderr
+    assert "the replica on seat0" in office("admin", "raise-version", "--to", 4, check=False).stderr
     office("admin", "approve-images", "--images", next_release.IMAGES)
     wait_until("a period's rebuilds leave only the next release",
                lambda: all(one["releases"] == next_release.NAME for one in status()["seats"]))
@@ -85,21 +135,20 @@ def test_an_upgrade_rolls_under_load_and_peak_waits_stay_below_a_second(troubled
     # Until the version is raised, a seat can go back.
     restart(2, old)
     wait_until("only that seat lacks the new field", lambda: [one.get("added") for one in status()["seats"]] == [7, 7, 0, 7])
-    assert "seat 2 is not ready for version 3: the warden" in office("admin", "raise-version", "--to", 3, check=False).stderr
+    assert "seat 2 is not ready for version 4: the warden" in office("admin", "raise-version", "--to", 4, check=False).stderr
     restart(2, new)
 
     gateways[0].restart_with(new)
-    assert "ledger version 2, and every seat can run version 3" in office("status").stdout
-    office("admin", "raise-version", "--to", 3)
-    wait_until("the old release's command sees it too", lambda: (cluster.status()["ledger"] or {}).get("version") == 3)
+    assert "ledger version 3, and every seat can run version 4" in office("status").stdout
+    office("admin", "raise-version", "--to", 4)
+    wait_until("the old release's command sees it too", lambda: (cluster.status()["ledger"] or {}).get("version") == 4)
     cluster.rebuild(1)
     gateways[1].restart_with(new)
     cluster.wait_for_progress()
 
     longest_by_http = member.finish(cluster)
-    offered = load.finish()["offered"]
-    longest = max(row.done_us - row.due_us for row in load.rows()) / 1e6
-    print(f"{offered} rows, longest {longest:.3f} s; {len(member.answers)} by HTTP, longest {longest_by_http:.3f} s")
+    longest = longest_wait(load)
+    print(f"{len(load.rows())} rows, longest {longest:.3f} s; {len(member.answers)} by HTTP, longest {longest_by_http:.3f} s")
     assert "later release" in cluster.run("audit", check=False).stderr
     cluster.verify(auditor=new)
     assert not any(one["crashes"] for one in status()["seats"])

@@ -20,6 +20,8 @@ from storm.judge import Broken, judge
 from storm.members import Members
 from storm.nemesis import Nemesis
 
+pytestmark = pytest.mark.newest_version
+
 HTTP_GATEWAYS, STOLEN_GATEWAYS = 2, 4
 # No round starts this close to the end of the load.
 LAST_ROUND_S = 25

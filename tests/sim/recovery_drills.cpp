@@ -129,7 +129,8 @@ Expected<> RecoveryDrills::check(const Recovery& recovery, std::span<const Entry
   const Record asked{.sent = world_.record.sent,
                      .signed_serials = world_.record.signed_serials,
                      .members = recovery.members,
-                     .ring = world_.record.ring};
+                     .ring = world_.record.ring,
+                     .opening_version = world_.record.opening_version};
   return check_record(world_.plan.shape.opening, asked, recovery.journal);
 }
 

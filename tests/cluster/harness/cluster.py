@@ -13,10 +13,13 @@ from .waiting import PATIENCE_S, wait_until
 
 # Requests a second: light enough for seven replicas on two cores.
 LIGHT_RATE = 100
+NEWEST_VERSION = 3
 
 
 class Cluster:
-    def __init__(self, home, shape=Shape(), replicas=4, **flags):
+    def __init__(self, home, shape=Shape(), replicas=4, program=KEELHOLD, version=2, **flags):
+        """`program` founds it and sends its load, and the ledger is raised to `version` at the first start."""
+        self.program, self._version = program, version
         self.home = home
         self.dir = home / "cluster"
         self.shape = shape
@@ -37,7 +40,14 @@ class Cluster:
     def up(self, *more_flags):
         """Creates the cluster, or starts it again."""
         flags = [] if self.dir.exists() and any(self.dir.iterdir()) else _as_arguments(self._flags)
-        self.run("up", "--detach", *flags, *more_flags)
+        run(self.program, ["up", "--dir", self.dir, "--detach", *flags, *more_flags], check=True)
+        if flags and self._version > 2:
+            self.raise_version(self._version)
+
+    def raise_version(self, version=NEWEST_VERSION):
+        """The command refuses while any process does not answer, and is safe to repeat."""
+        wait_until(f"the ledger is raised to version {version}", lambda: keelhold(
+            "admin", "raise-version", "--dir", self.dir, "--to", version, check=False).returncode == 0)
 
     def up_without(self, *absent):
         """Starts it again, though these seats' replicas cannot start. Returns what `up` says once the others are confirmed."""
@@ -104,7 +114,7 @@ class Cluster:
 
     def start(self, rows, shape=None):
         """Starts bench on these rows, and keeps its record for verify()."""
-        self._loads.append(Load(self.dir, self.home / f"load-{len(self._loads)}", shape or self.shape, rows))
+        self._loads.append(Load(self.dir, self.home / f"load-{len(self._loads)}", shape or self.shape, rows, self.program))
         return self._loads[-1]
 
     def start_load(self, rate=LIGHT_RATE):

@@ -21,13 +21,13 @@ RecordRow = namedtuple("RecordRow", "due_us sent_us done_us gateway op id a b am
 class Load:
     """Streams rows to bench in real time, until they run out or finish() is called."""
 
-    def __init__(self, directory, name, shape, rows):
+    def __init__(self, directory, name, shape, rows, program=KEELHOLD):
         self.record = Path(f"{name}.record")
         self._log = Path(f"{name}.log")
         self._ending = threading.Event()
         with self._log.open("w") as log:
             self._bench = subprocess.Popen(
-                [KEELHOLD, "bench", "--dir", directory, "--trace", "-", "--record", self.record, "--json"],
+                [program, "bench", "--dir", directory, "--trace", "-", "--record", self.record, "--json"],
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True)
         self._feeder = threading.Thread(target=self._feed, args=(shape, rows), daemon=True)
         self._feeder.start()

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from .cluster import Cluster
 from .processes import Process, families
-from .programs import BUILD, KEELHOLD
+from .programs import BUILD
 from .waiting import wait_until
 
 # In place of a sync's milliseconds.
@@ -31,11 +31,11 @@ def _tell(tool, *values):
 class Machine:
     """A warden or an agent, started again whenever it ends, as systemd would."""
 
-    def __init__(self, config):
+    def __init__(self, config, program):
         self.config, self.home = config, config.parent
         self.seat = int(re.match(r"seat(\d+)", self.home.name)[1])
         self.address = re.search(r'^listen = "([\d.]+)', config.read_text(), re.M)[1]
-        self.child, self.is_on, self.program = None, False, KEELHOLD
+        self.child, self.is_on, self.program = None, False, program
 
     def keep_running(self, logs):
         if not self.is_on or self.child and self.child.poll() is None:
@@ -63,7 +63,8 @@ class TroubledCluster(Cluster):
         self.down()
         plan = self.dir / "cluster.toml"
         plan.write_text(re.sub(r"one_machine = \w+", "one_machine = false", plan.read_text()))
-        self._machines = [Machine(config) for config in [*self.dir.glob("wardens/*/warden.toml"), *self.dir.glob("hosts/*/agent.toml")]]
+        self._machines = [Machine(config, self.program)
+                          for config in [*self.dir.glob("wardens/*/warden.toml"), *self.dir.glob("hosts/*/agent.toml")]]
         self._mount_slow_disks()
         if self._has_sites:
             self._lay_out_sites()

@@ -102,7 +102,7 @@ struct BusyCluster final : AuditSource {
     journal.insert(journal.end(), test.journal().begin() + std::ssize(journal), test.journal().end());
   }
 
-  fakes::TestCluster world;
+  fakes::TestCluster world{{.opening_version = first_ledger_version}};  // as the TestLedger is
   fakes::TestLedger test{{.opening = world.cluster().genesis().opening}};
   fakes::RandomCommands traffic;
   AuditOptions options;

@@ -18,7 +18,8 @@ class Reenactments : public testing::Test {
   }
 
   const fakes::LedgerShape shape{.ring = 3};
-  const fakes::TestCluster world{{.opening = shape.opening, .remembered_calls = shape.ring}};
+  const fakes::TestCluster world{
+      {.opening = shape.opening, .remembered_calls = shape.ring, .opening_version = shape.version}};
   const std::vector<PublicKey> keys = [this] {
     std::vector<PublicKey> all;
     while (all.size() < shape.opening.gateways)

@@ -472,11 +472,11 @@ TEST_F(LedgerCases, AHoldKeepsItsRemainingTimeWhenTheTimeIsSet) {
   const Position lapsing = done(0, PlaceHold{{0, 1, 20}, 60});
   test.block(10s);
   EXPECT_EQ(order(SetTime{wrong}), ok);
-  test.run(fakes::BlockStart{wrong + 20s, TestLedger::start + 30s});
+  test.block(20s);  // in which the ledger's time stands still
   done(1, CaptureHold{captured});
   EXPECT_EQ(order(SetTime{}), ok);
   EXPECT_EQ(test.time(), TestLedger::start + 30s);
-  test.block(30s - 1us);
+  test.block(50s - 1us);
   EXPECT_EQ(row(0).reserved, 20U);
   test.block(1us);
   EXPECT_EQ(test.last_entry().tail, EntryTail(tail::Expiry{lapsing}));
