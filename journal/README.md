@@ -87,6 +87,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Keeping a thief out of the operators' way](the-operators-way.md)
 - [Upgrading in place, from a stopped cluster](upgrading-in-place.md)
 - [What `recover` promises, and testing it at random](what-recover-promises.md)
+- [When a cluster gets version 3](when-a-cluster-gets-version-3.md)
 - [Withdrawing a motion](withdrawing-a-motion.md)
 - [Witnessing a warden's state, and an unbounded window](witnessing-a-wardens-state.md)
 - [A clock that was wrong leaves no lasting harm](wrong-clocks.md)

@@ -203,6 +203,9 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W1200: `pay-file` calls rows unpaid that a dead run still pays](w1200-unpaid-rows-are-paid-later.md)
 - [W1201: `pay-file` skips a short row between ditto marks in the first column](w1201-ditto-marks-in-the-first-column.md)
 - [W1204: The C++ library takes an empty key](w1204-the-library-takes-an-empty-key.md)
+- [W1460: A settlement lifts a debt far over its cap](w1460-a-settlement-lifts-a-debt-over-its-cap.md)
+- [W1461: `set-time` ends every hold, unannounced](w1461-set-time-ends-every-hold.md)
+- [W1462: The guides pay each net twice](w1462-the-guides-pay-each-net-twice.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
