@@ -341,9 +341,11 @@ Expected<> ApprovedImages::refresh() {
 }
 
 Expected<> ApprovedImages::check_programs(const ImageList& list) const {
+  std::set<const ImageFile*> checked;  // variants share their programs
   for (const Variant& variant : variants_for(list, seat_)) {
     for (const ImageFile& file : variant.compilation->programs) {
-      if (file.name == object_name(role_)) KEELHOLD_TRY(load_approved(store_, file));
+      if (file.name == object_name(role_) && checked.insert(&file).second)
+        KEELHOLD_TRY(load_approved(store_, file));
     }
     KEELHOLD_TRY(load_approved(store_, *variant.allocator));
   }

@@ -38,6 +38,9 @@ Expected<Bytes> load_file(const std::filesystem::path& path, std::size_t max_byt
     return is_missing ? error : unreadable(error);
   }
   Bytes bytes;
+  // Growing by steps would touch an image's pages three times over.
+  if (struct stat about{}; fstat(file.get(), &about) == 0)
+    bytes.reserve(std::min(static_cast<std::size_t>(about.st_size), max_bytes));
   std::array<u8, 16 * kib> chunk{};
   while (bytes.size() <= max_bytes) {
     const ssize_t got = read(file.get(), chunk.data(), chunk.size());
