@@ -168,8 +168,8 @@ class OwnBooks {
     __int128 owed = debt(debit.member);
     REQUIRE(owed <= *cap);
     for (const auto& [window, totals] : payer.totals) {
-      if (version_ >= 3 && (window < window_ || entry.type() == EntryType::hold))
-        REQUIRE((owed += totals.net()) <= *cap);
+      owed += totals.net();
+      if (version_ >= 3 && (window < window_ || entry.type() == EntryType::hold)) REQUIRE(owed <= *cap);
     }
     return {};
   }
