@@ -81,6 +81,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Replacing a warden](replacing-a-warden.md)
 - [Requests outside blocks are listed, not executed](requests-outside-blocks.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Rules for changing officers, seats and hosts](rules-for-changing-keys-and-hosts.md)
 - [Signing all that matters, and seeing all that is signed](signed-unseen.md)
 - [Sites, host names and IPv6](sites-names-and-ipv6.md)
 - [The clearing house's commands, and the export that a member reconciles from](the-clearing-houses-commands.md)
@@ -174,5 +175,6 @@ The developers, reviewers and testers that entries mention were language models.
 - [A receipt expires](receipts-expire.md)
 - [A door can send a signed read again](replayed-reads.md)
 - [A file that is sent again gets its first answer](resent-files.md)
+- [Rules for offers, and for a key's rights](rules-for-offers-and-rights.md)
 - [Executing format 2 in replicas, and serving the feed](serving-format-2.md)
 - [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md) (superseded)
