@@ -11,6 +11,7 @@
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
+#include "cluster/store_check.hpp"
 #include "cluster/store_stream.hpp"
 #include "host/open_store.hpp"
 #include "ledger/preload.hpp"
@@ -285,6 +286,8 @@ Expected<> run_audit(const Options& options, Output& output) {
   if (!options.store.empty()) {
     const auto reader = open_existing_store(options.store);
     if (!reader) return in_context("--store", reader.error());
+    if (const auto whole = check_has_no_gap(*cluster, **reader); !whole)
+      return in_context(options.store.string(), whole.error());
     stored.emplace(*cluster, *reader, source);
   }
   std::istream first_entries(copy ? copy.rdbuf() : nullptr);
@@ -323,8 +326,10 @@ Expected<> run_audit(const Options& options, Output& output) {
   print(*report, output);
   if (stored) {
     output.json["entries_from_store"] = stored->entries();
-    output.say("  store     the first {} entries were read from {}", stored->entries(),
-               options.store.string());
+    const u64 behind = report->header.journal_size - std::min(report->header.journal_size, stored->entries());
+    output.json["entries_from_cluster"] = behind;
+    output.say("  store     the first {} entries were read from {}, whose segments lack the last {}",
+               stored->entries(), options.store.string(), behind);
   }
   output.json["open_window"] = std::to_string(report->open_window);
   if (options.scope.window == report->open_window)

@@ -32,7 +32,7 @@ KEELHOLD_COMMAND_IN(lab, attack, "Take over a replica of a drill cluster, and tu
 KEELHOLD_COMMAND(deploy, "Draft the founding of a cluster on many machines, for its operators to sign")
 KEELHOLD_COMMAND(join, "Make this machine's configuration and first disks from the signed founding")
 KEELHOLD_COMMAND(provision, "Write a host's first disks in a trial, where `deploy` made every key")
-KEELHOLD_COMMAND_IN(store, store, "Seal an S3 bucket as a seat's store, or accept a store that cannot be filled")
+KEELHOLD_COMMAND_IN(store, store, "Test a store as a backup, seal an S3 bucket as one, or accept one that cannot be filled")
 KEELHOLD_COMMAND(warden, "Run a seat's warden")
 KEELHOLD_COMMAND(agent, "Run a host's agent")
 KEELHOLD_COMMAND(witness, "Keep copies of the votes of a seat's replicas, for a host's agent")

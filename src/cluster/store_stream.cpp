@@ -37,17 +37,42 @@ Expected<> StoreStream::read_next() {
       continue;
     }
     if (is_in_doubt) {
-      const auto is_ours =
-          source_.has_entry((next_ + 1) * width - 1, split_entries(run.chunks.back()).back());
-      KEELHOLD_TRY(is_ours);
-      if (!*is_ours) continue;
+      const auto belongs = is_ours(next_, run);
+      KEELHOLD_TRY(belongs);
+      if (!*belongs) continue;
     }
     for (const Bytes& chunk : run.chunks) buffer_.insert(buffer_.end(), chunk.begin(), chunk.end());
     ++next_;
     last_had_rivals_ = roots.size() > 1;
     return {};
   }
-  return outcome;
+  return outcome && !roots.empty() ? check_only_rivals_follow() : outcome;
+}
+
+Expected<bool> StoreStream::is_ours(SegmentNumber number, const StoredHistory::ChunkRun& run) {
+  return source_.has_entry((number + 1) * cluster_.segment_entries() - 1,
+                           split_entries(run.chunks.back()).back());
+}
+
+// The names show no gap where a segment that was given up stands in for the missing one.
+Expected<> StoreStream::check_only_rivals_follow() {
+  std::set<ObjectId> rest;
+  KEELHOLD_TRY(store_->list(ObjectKind::segment, 0, [&](const ObjectId& id) {
+    if (id.node.number >= next_) rest.insert(id);
+    return true;
+  }));
+  for (const ObjectId& id : rest) {
+    const StoredHistory::ChunkRun run = history_.chunks({id.node, id.root}, history_.shape().chunks() - 1, 1);
+    if (run.flaw) return failure("{}", run.flaw->cause);
+    const auto belongs = is_ours(id.node.number, run);
+    KEELHOLD_TRY(belongs);
+    if (!*belongs) continue;
+    // It has been stored meanwhile.
+    if (id.node.number == next_) return {};
+    return failure("it has a GAP: segment {} is missing, and the next that it has is {}", next_,
+                   id.node.number);
+  }
+  return {};
 }
 
 }  // namespace keelhold

@@ -13,15 +13,19 @@ namespace keelhold {
 class StoreStream final : public std::streambuf {
  public:
   StoreStream(const Cluster& cluster, std::shared_ptr<StoreReader> store, DoorSource& source)
-      : cluster_(cluster), source_(source), store_(std::move(store)), history_(TreeShape(cluster), *store_) {}
+      : cluster_(cluster), source_(source), store_(std::move(store)), history_(TreeShape(cluster), *store_) {
+    history_.try_every_copy();
+  }
 
-  // It also ends at damage, or a failed read.
+  // It also ends at damage, or a failed read. It fails too if this journal goes on after a gap.
   const Expected<>& outcome() const { return outcome_; }
   u64 entries() const { return next_ * history_.shape().segment_entries(); }
 
  private:
   int_type underflow() override;
   Expected<> read_next();
+  Expected<bool> is_ours(SegmentNumber number, const StoredHistory::ChunkRun& run);
+  Expected<> check_only_rivals_follow();
 
   const Cluster& cluster_;
   DoorSource& source_;

@@ -146,6 +146,7 @@ def test_an_audit_whose_report_is_lost_can_be_repeated(cluster):
 def test_an_audit_that_resumes_passes_no_store_unread(cluster):
     state, copy = cluster.home / "state", cluster.home / "copy"
     cluster.run("audit", "--save-copy", copy)
+    wait_until("the store is not empty", lambda: any(vault["has_checkpoint"] for vault in cluster.seat(0)["vaults"]))
     cluster.run("audit", "--state", state, "--store", stores.store_of(cluster, 0))
     for source in ["--store", stores.store_of(cluster, 0)], ["--copy", copy]:
         assert "leave --state out" in cluster.json("audit", "--state", state, *source, check=False)["error"]

@@ -23,7 +23,8 @@ def pay(cluster, new_gateway, key, count):
 
 
 def stored_entries(cluster, seat):
-    return cluster.json("audit", "--store", stores.store_of(cluster, seat))["entries_from_store"]
+    """None while the store has a gap, or is empty."""
+    return cluster.json("audit", "--store", stores.store_of(cluster, seat), check=False).get("entries_from_store")
 
 
 def wait_until_a_checkpoint_is_stored(cluster):
@@ -54,6 +55,7 @@ def test_segments_that_were_given_up_mislead_neither_audit_nor_recover(new_clust
     earlier.rename(checkpoints)
     lose_every_replica(cluster)
     assert cluster.json("recover", "--trust-seat", 0, "--keep-stores")["stores_end"]["position"] == 70
+    given_up = {file.name for file in stores.files_in(stores.store_of(cluster, 1))}
 
     cluster.up()
     assert pay(cluster, new_gateway, "seals-nothing", 1) == SEGMENT
@@ -63,6 +65,11 @@ def test_segments_that_were_given_up_mislead_neither_audit_nor_recover(new_clust
 
     cluster.up()
     stored = pay(cluster, new_gateway, "seals-rivals", 200)
+    (holed := cluster.home / "holed").mkdir()
+    shutil.copytree(stores.store_of(cluster, 1) / "segment", holed / "segment")
+    (own,) = (file for file in stores.copies_of(holed, 1) if file.name not in given_up)
+    own.unlink()
+    assert "GAP: segment 1" in cluster.json("audit", "--store", holed, check=False)["error"]
     cluster.down()
     lose_every_replica(cluster)
     examine = ["recover", "--examine", "--trust-seat", 0]

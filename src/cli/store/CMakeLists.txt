@@ -1,1 +1,1 @@
-keelhold_command_program(store USES keelhold_s3 keelhold_host)
+keelhold_command_program(store USES keelhold_s3 keelhold_host keelhold_cluster)

@@ -1,6 +1,7 @@
 #include <sys/prctl.h>
 
 #include "cli/command.hpp"
+#include "cli/store/verify.hpp"
 #include "host/store_identity.hpp"
 #include "os/cluster_files.hpp"
 #include "os/ownership.hpp"
@@ -105,11 +106,14 @@ Action store_command(CLI::App& command) {
   command.add_subcommand("accept", "Let a new store count, although part of the journal is lost for good")
       ->add_option("--config", options->agent_config, "The vault host's agent.toml")
       ->required();
+  CLI::App* verify = command.add_subcommand(
+      "verify", "Test a backup with no cluster and no key, and say where a restore from it would end");
+  const Action verify_action = verify_command(*verify);
   add("serve", "Answer the sockets that an agent, `audit` or `recover` passes to this process")
       ->add_option("--readers", options->readers, "How many processes read")
       ->required()
       ->check(CLI::Range(1, 2));
-  return [options](Output& output) { return run(*options, output); };
+  return [=](Output& output) { return verify->parsed() ? verify_action(output) : run(*options, output); };
 }
 
 }  // namespace keelhold::cli
