@@ -69,7 +69,8 @@ class StoreReader {
 
   // Fails unless all `size` bytes are there.
   virtual Expected<Bytes> read(const StoredCopy& copy, u64 offset, std::size_t size) = 0;
-  // By copy, and then the oldest version first. Empty if there is none. It shows every finished write.
+  // By copy, and then the oldest version first. Empty if there is none. It shows every finished write,
+  // unless there are thousands: then it has at least the lowest copies' oldest and newest versions.
   virtual Expected<std::vector<StoredCopy>> copies(const ObjectId& id) = 0;
   // Calls `visit` with every object of that kind and level, in any order, until it returns false. For a
   // recovery.

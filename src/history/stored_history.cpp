@@ -79,8 +79,12 @@ Stored<> StoredHistory::try_copies(const ObjectId& id, Order order,
   auto copies = store_.copies(id);
   if (!copies) return flaw_from(id, copies.error());
   if (copies->empty()) return absent(id);
-  if (const StoredCopy* current = current_copy(*copies))
-    std::reverse(copies->begin(), copies->begin() + (current - copies->data()) + 1);
+  // The current copy, then the original, on top of which any junk lies, and then the rest from the top down.
+  if (const StoredCopy* current = current_copy(*copies)) {
+    const auto end = copies->begin() + (current - copies->data()) + 1;
+    std::reverse(copies->begin(), end);
+    if (current != copies->data()) std::rotate(copies->begin() + 1, end - 1, end);
+  }
   if (order == Order::first_copy_first) std::erase(*copies, first);
   const std::span all(*copies);
   const std::size_t likely = tries_every_copy_ ? all.size() : std::min(all.size(), max_copies_tried);

@@ -18,8 +18,8 @@ using namespace std::chrono_literals;
 constexpr int max_attempts = 3;
 constexpr auto retry_gap = 100ms;
 constexpr u64 min_bytes_per_ms = 1000;
-// A listing of 1,000 versions has under 1 MiB.
-constexpr u64 max_document_bytes = 4 * mib;
+// A listing has 1,000 keys. Junk ones may have 1,024 bytes, and XML may spend six bytes on each.
+constexpr u64 max_document_bytes = 16 * mib;
 // Once the service has answered nothing for a whole timeout, calls fail at once for this long. Otherwise a
 // new vault, which looks for hundreds of objects, would need minutes to find that out.
 constexpr auto silence_assumed = 2s;
@@ -57,8 +57,10 @@ std::string content_md5(ByteView body) {
   return {text.begin(), text.begin() + EVP_EncodeBlock(text.data(), digest.data(), digest.size())};
 }
 
-std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_of(const S3Request& request) {
+std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_of(const BucketConfig& config,
+                                                                       const S3Request& request) {
   std::vector<std::string> all = request.headers;
+  if (!config.session_token.empty()) all.push_back("x-amz-security-token: " + config.session_token);
   all.push_back("x-amz-content-sha256: " + to_hex(sha256({request.body})));
   if (request.method == "PUT")
     all.insert(all.end(),
@@ -91,8 +93,9 @@ Expected<S3Reply> S3Client::send(const S3Request& request) {
     const auto start = Stopwatch::now();
     if (start < silent_until_.load()) return unreadable(failure("{} does not answer", config_.endpoint));
     auto reply = send_once(request);
-    // 409 is also for two writes of one name that overlap.
-    const bool is_final = reply && reply->status < 500 && reply->status != 429 && reply->status != 409;
+    // 409 is also for two writes of one name that overlap. An upload that stood idle gets a 400.
+    const bool is_final = reply && reply->status < 500 && reply->status != 429 && reply->status != 409 &&
+                          reply->code() != "RequestTimeout";
     if (is_final || attempt == max_attempts || Stopwatch::now() > start + timeout_ / 2) return reply;
     std::this_thread::sleep_for(attempt * retry_gap);
   }
@@ -127,7 +130,7 @@ Expected<S3Reply> S3Client::send_once(const S3Request& request) {
     set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
     set(CURLOPT_POSTFIELDS, request.body.empty() ? bytes_of("").data() : request.body.data());
   }
-  const auto headers = headers_of(request);
+  const auto headers = headers_of(config_, request);
   set(CURLOPT_HTTPHEADER, headers.get());
   S3Reply reply;
   Sink sink{reply.body, std::max(request.expected_bytes, max_document_bytes)};

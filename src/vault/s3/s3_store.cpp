@@ -5,8 +5,8 @@
 namespace keelhold {
 namespace {
 
-// Of 1,000 versions each. Only a thief of the key could have added so many to one object.
-constexpr int max_version_pages = 16;
+// Of one object. Only a thief of the key could have added so many.
+constexpr std::size_t max_copies_listed = 4096;
 
 tl::unexpected<Error> refused(const S3Reply& reply) {
   return unreadable(failure("{}", reply.describe()));
@@ -23,26 +23,22 @@ Expected<pugi::xml_document> get_listing(S3Client& client, const S3Request& requ
   return document;
 }
 
-}  // namespace
+// Each name's versions, the newest first, as a listing gives them.
+using Versions = std::map<ObjectName, std::vector<std::string>>;
 
-Expected<std::vector<S3Version>> list_versions(S3Client& client, const std::string& prefix) {
-  std::vector<S3Version> found;
-  S3Request request{.query = {{"versions", ""}, {"prefix", prefix}}};
-  for (int page = 0; page < max_version_pages; ++page) {
-    const auto document = get_listing(client, request, "ListVersionsResult");
-    KEELHOLD_TRY(document);
-    const pugi::xml_node result = document->document_element();
-    for (const pugi::xml_node one : result.children("Version"))
-      found.push_back({one.child_value("Key"), one.child_value("VersionId")});
-    if (!result.child("IsTruncated").text().as_bool()) {
-      std::ranges::reverse(found);
-      return found;
-    }
-    request.query["key-marker"] = result.child_value("NextKeyMarker");
-    request.query["version-id-marker"] = result.child_value("NextVersionIdMarker");
+// Junk can be added only on top of what is there. So an object that was once intact is among the lowest names
+// and the oldest versions. The newest stays too, since it is the one that the scrub judges.
+void drop_excess(Versions& found) {
+  while (found.size() > max_copies_listed / 2) found.erase(std::prev(found.end()));
+  for (auto& [name, versions] : found) {
+    const auto share = static_cast<std::ptrdiff_t>(max_copies_listed / found.size());
+    if (std::ssize(versions) <= share) continue;
+    versions.erase(versions.begin() + 1, versions.end() - (share - 1));
+    versions.shrink_to_fit();
   }
-  return unreadable(failure("it has too many versions"));
 }
+
+}  // namespace
 
 Expected<Bytes> S3Store::read(const StoredCopy& copy, u64 offset, std::size_t size) {
   if (size == 0) return Bytes();
@@ -60,14 +56,30 @@ Expected<Bytes> S3Store::read(const StoredCopy& copy, u64 offset, std::size_t si
 }
 
 Expected<std::vector<StoredCopy>> S3Store::copies(const ObjectId& id) {
-  const auto versions = list_versions(client_, key_prefix(id));
-  KEELHOLD_TRY(versions);
-  std::vector<StoredCopy> found;
-  for (const S3Version& one : *versions) {
-    if (const auto name = name_with_key(one.key); name && name->id == id)
-      found.insert(std::ranges::upper_bound(found, *name, {}, &StoredCopy::name), {*name, one.version});
+  Versions found;
+  S3Request request{.query = {{"versions", ""}, {"prefix", key_prefix(id)}}};
+  // The oldest version comes last, so no number of pages may be too many.
+  while (true) {
+    const auto document = get_listing(client_, request, "ListVersionsResult");
+    KEELHOLD_TRY(document);
+    const pugi::xml_node result = document->document_element();
+    for (const pugi::xml_node one : result.children("Version")) {
+      if (const auto name = name_with_key(one.child_value("Key")); name && name->id == id)
+        found[*name].emplace_back(one.child_value("VersionId"));
+    }
+    drop_excess(found);
+    if (!result.child("IsTruncated").text().as_bool()) break;
+    const auto asked = request.query;
+    request.query["key-marker"] = result.child_value("NextKeyMarker");
+    request.query["version-id-marker"] = result.child_value("NextVersionIdMarker");
+    if (request.query == asked) return unreadable(failure("the S3 service's listing does not go on"));
   }
-  return found;
+  std::vector<StoredCopy> copies;
+  for (const auto& [name, versions] : found) {
+    for (auto version = versions.rbegin(); version != versions.rend(); ++version)
+      copies.push_back({name, *version});
+  }
+  return copies;
 }
 
 Expected<ListingPage> S3Store::list(const ListingRequest& request) {

@@ -23,12 +23,4 @@ class S3Store final : public BucketReads, public StoreWriter {
   S3Client& client_;
 };
 
-struct S3Version {
-  std::string key;
-  std::string version;
-};
-
-// Of each key, the oldest comes first. One that is hidden by a later write or a delete marker is listed too.
-Expected<std::vector<S3Version>> list_versions(S3Client& client, const std::string& prefix);
-
 }  // namespace keelhold

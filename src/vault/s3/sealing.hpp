@@ -1,7 +1,8 @@
 #pragma once
 
-// A sealed bucket has a default COMPLIANCE lock, and a policy that denies everybody whatever could remove an
-// object or undo the seal. The lock alone is not enough: see journal/stores-on-s3.md.
+// A sealed bucket has a default COMPLIANCE lock, no lifecycle rule, and a policy that denies everybody
+// whatever could remove or hide an object, or undo the seal. The lock alone is not enough: see
+// journal/stores-on-s3.md.
 
 #include "vault/s3/s3_client.hpp"
 
@@ -15,8 +16,9 @@ struct SealProof {
   std::vector<std::string> refused;  // such as "delete an object"
 };
 
-// Tries to harm an object of its own, and to lift the seal. Fails unless the service refuses each attempt,
-// and the object is then unchanged. An attempt that succeeds harms no object of the store.
+// Checks those settings. Then it tries to harm an object of its own, and to lift the seal, and fails unless
+// the service refuses each attempt, and the object is then unchanged. An attempt that succeeds harms no
+// object of the store.
 Expected<SealProof> prove_sealed(S3Client& client);
 
 }  // namespace keelhold

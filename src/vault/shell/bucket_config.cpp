@@ -23,6 +23,12 @@ Expected<BucketConfig> load_bucket_config(const std::filesystem::path& file) {
       text("access_key", "[!-~]{1,256}", "takes 1 to 256 characters, and no space"),
       text("secret_key", "[!-~]{1,256}", "takes 1 to 256 characters, and no space")};
   if (table->has("ca_file")) config.ca_file = table->path("ca_file");
+  if (table->has("session_token")) {
+    // It may have thousands of characters, and std::regex recurses on each.
+    config.session_token = table->text("session_token");
+    if (!std::ranges::all_of(config.session_token, [](char one) { return one >= '!' && one <= '~'; }))
+      table->reject("session_token", "takes no space and no line break");
+  }
   KEELHOLD_TRY(table->finish());
   if (config.endpoint.ends_with('/')) config.endpoint.pop_back();
   using std::filesystem::perms;

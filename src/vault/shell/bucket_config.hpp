@@ -14,6 +14,7 @@ struct BucketConfig {
   std::string access_key;
   std::string secret_key;
   std::filesystem::path ca_file;  // empty for the system's authorities
+  std::string session_token;      // of a key that expires, and otherwise empty
 };
 
 // Wherever a store is named, a path that ends in .toml is a bucket's file. Any other is a directory.

@@ -37,9 +37,12 @@ class Radosgw:
         self.port = _free_port(self.host)
         self._running = []
         self._environment = {"PATH": os.environ["PATH"], "CEPH_CONF": str(home / "ceph.conf"), "HOME": str(home)}
-        self.client = boto3.client(
+        self.client = self.client_with(ACCESS_KEY, SECRET_KEY)
+
+    def client_with(self, access_key, secret_key):
+        return boto3.client(
             "s3", endpoint_url=f"http://{self.host}:{self.port}", region_name="us-east-1",
-            aws_access_key_id=ACCESS_KEY, aws_secret_access_key=SECRET_KEY,
+            aws_access_key_id=access_key, aws_secret_access_key=secret_key,
             config=botocore.config.Config(s3={"addressing_style": "path"}, proxies={}, defaults_mode="legacy"))
 
     def start(self):
