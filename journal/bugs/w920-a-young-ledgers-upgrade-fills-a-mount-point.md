@@ -18,9 +18,10 @@ A model testing that fix found two faults. A line of one word, or a blank one wi
 
 We rejected two more. An agent cannot fetch the files from under a later mount, since the kernel lets no unprivileged process look there. And a store on its parent's file system is the default, so that shows nothing.
 
-**Still open** for a volume that `/etc/fstab` does not list, such as one with a mount unit of its own. We ran 2f7ca2cf to see what it leaves in a store before the first segment: an empty directory, and nothing about it in any home. So no check can tell that store from a mount point.
-Refusing both would stop the documented upgrade of every ledger under 65,536 entries. The upgrade itself loses nothing here. But segments that are sealed before the volume is mounted lie under it afterwards, until an operator copies them up.
+**The third fix** is for a volume that `/etc/fstab` does not list, such as one with a mount unit of its own. We ran 2f7ca2cf to see what it leaves in a store before the first segment: an empty directory, and nothing about it in any home. So no check can tell that store from a mount point.
+`upgrade` now refuses both, until the operator names that very store with `--vault`. Naming another does not count, or vouching for seat 0 would let seat 2's mount point pass. We had shied from this, since it adds a step to the upgrade of every ledger under 65,536 entries. The refusal prints the flags to add.
+For an older ledger, one `--vault` still lets every empty store be filled, so the refusal now lists them all, and not only the first.
 
 **Cost.** If a seat's vault really had stored none of the sealed segments, the operator must add `--vault`. A stale line in `/etc/fstab` stops a new store until it is removed.
 
-**Tests.** `test_an_empty_store_is_refused_although_replicas_have_every_segment`, `test_no_store_is_filled_while_the_volume_that_fstab_lists_is_away` and `test_a_first_start_waits_for_the_volume_that_fstab_lists`. In the soak, `test_an_empty_mount_point_is_refused_although_no_segment_is_sealed` is expected to fail.
+**Tests.** `test_an_empty_store_is_refused_although_replicas_have_every_segment`, `test_no_store_is_filled_while_the_volume_that_fstab_lists_is_away` and `test_a_first_start_waits_for_the_volume_that_fstab_lists`. `EmptyStores.*`, and in the soak `test_an_empty_mount_point_is_refused_although_no_segment_is_sealed`.

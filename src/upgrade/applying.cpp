@@ -18,6 +18,7 @@
 #include "os/storage_identity.hpp"
 #include "os/threads.hpp"
 #include "upgrade/default_notes.hpp"
+#include "upgrade/empty_stores.hpp"
 #include "upgrade/home_census.hpp"
 #include "upgrade/proposal.hpp"
 #include "upgrade/set_aside.hpp"
@@ -190,6 +191,7 @@ class Applier {
   // replicas held, and in format 1 those of the shards on other hosts.
   Expected<> find_segments(const ApplyingChoices& choices) {
     std::vector<fs::path> sources = choices.vault_disks;
+    std::vector<fs::path> old_stores;
     for (const Home& home : homes_) {
       const auto* host = std::get_if<AgentConfig>(&home.config);
       if (choices.ignored.contains(home.seat) || host == nullptr) continue;
@@ -199,15 +201,9 @@ class Applier {
       if (!is_due(home) || !has_seats_store(home)) continue;
       store_fillers_.push_back(&home);
       KEELHOLD_TRY(check_no_volume_is_due(host->store));
-      // Format 2 left no mark in a store, so only what it holds can tell it from a mount point.
-      const bool is_there = roots_.empty() ? fs::exists(host->store) : is_store_with_segments(host->store);
-      if (had_store && !is_there && choices.vault_disks.empty()) {
-        return failure(
-            "the store {} is empty: mount it. To fill it anew, name another with --vault, or this one if no "
-            "vault has stored anything yet",
-            host->store.string());
-      }
+      if (had_store) old_stores.push_back(host->store);
     }
+    KEELHOLD_TRY(check_are_no_mount_points(old_stores, !roots_.empty(), choices.vault_disks));
     if (store_fillers_.empty()) return {};
     for (const fs::path& source : sources) KEELHOLD_TRY(segments_.add(source, folders_));
     for (SegmentNumber number = 0; number < roots_.size(); ++number) KEELHOLD_TRY(read_segment(number));

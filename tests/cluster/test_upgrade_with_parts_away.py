@@ -9,7 +9,6 @@ import pytest
 from harness import keelhold
 from harness.fixtures import needs_release
 from harness.images import small_images
-from harness.known_bug import expect, known_bug
 from harness.machines import admin, make_key
 from harness.programs import run
 from test_store_identity import list_in_fstab
@@ -43,7 +42,6 @@ def test_no_store_is_filled_while_the_volume_that_fstab_lists_is_away(mounts, sc
 
 
 @needs_release
-@known_bug("W920")
 def test_an_empty_mount_point_is_refused_although_no_segment_is_sealed(network, old_cluster):
     old = old_cluster("2-stopped")
     shutil.rmtree(old.dir)
@@ -52,9 +50,12 @@ def test_an_empty_mount_point_is_refused_although_no_segment_is_sealed(network, 
     store = old.dir / "stores/seat2"
     store.rename(old.home / "volume")
     store.mkdir()
-    upgraded = keelhold("upgrade", "--dir", old.dir, "--images", small_images(old.home / "small", "v"), check=False)
-    assert upgraded.returncode == 0 or str(store) in upgraded.stderr
-    expect(upgraded.returncode != 0, "the mount point was taken for the store")
+    images = ["--images", small_images(old.home / "small", "v")]
+    others = [word for seat in (0, 1, 3) for word in ("--vault", old.dir / f"stores/seat{seat}")]
+    for named in [], others:
+        assert f"{store} is empty" in refused(old, "upgrade", "--dir", old.dir, *images, *named)
+    (old.home / "volume").replace(store)
+    old.upgrade(*images, *others, "--vault", store)
 
 
 @pytest.mark.parametrize("starts", [False, pytest.param(True, marks=pytest.mark.soak)])
