@@ -11,6 +11,8 @@ With stores alone it named both seats, with the end of the longer.
 
 **Cost.** Such a refusal executes the longest log once more.
 
-**What remains.** Stored checkpoints do not count in that ranking. If the operators do trust the seat that is behind, the findings say NOT known, but not that up to f stores had more.
+**The second fix.** Stored checkpoints did not count in that ranking, and a recovery that passed over up to f stores said only NOT known. Now every refusal that asks for a seat ranks the stores by segments and checkpoints together.
+The findings have a line `FURTHER AHEAD` for each seat whose store claims more than was recovered, also when nobody had to be trusted. It is not in the motion, since operators may have copies of different stores.
+We did not make it a refusal: one forged store could then stop every recovery until somebody guessed which seat to leave out. A refusal now also reads each store's newest checkpoint.
 
-**Tests.** `Salvages.ARefusalNamesTheStoreThatIsFurthestAhead`. `LaterCheckpoints.OfOneStoreAreNamedWhenASeatMustBeTrusted` is expected to fail.
+**Tests.** `Salvages.ARefusalNamesTheStoreThatIsFurthestAhead`, `LaterCheckpoints.OfOneStoreAreNamedWhenASeatMustBeTrusted` and `LaterCheckpoints.OutrankSegments`.

@@ -97,6 +97,18 @@ void report_end_of_stores(const std::optional<EndOfStores>& end, Output& output)
                end->checkpoints_passed_over);
 }
 
+void report_stores_ahead(const std::vector<StoreAhead>& stores, Output& output) {
+  output.json["stores_ahead"] = nlohmann::ordered_json::array();
+  for (const auto& [seat, entries] : stores) {
+    output.json["stores_ahead"].push_back({{"seat", seat}, {"entries", entries}});
+    output.say(
+        "FURTHER AHEAD: seat {0} has stored {1} entries, and those beyond these findings are GIVEN UP. If you "
+        "know that it was not broken into, recover with --trust-seat {0}: see "
+        "docs/operator/recovery.md#a-store-that-is-further-ahead.",
+        seat, entries);
+  }
+}
+
 // Counts the file's rows, since a recovery that was cut short and is finished now has nothing else.
 void report_left_out(std::istream& csv, const std::string& where, Output& output) {
   u64 transfers = 0;
@@ -118,6 +130,7 @@ void report_left_out(std::istream& csv, const std::string& where, Output& output
 
 Expected<> report_left_out(const ClusterDirectory& directory, Output& output) {
   report_end_of_stores(end_of_stores(directory), output);
+  report_stores_ahead(stores_ahead(directory), output);
   std::ifstream csv(directory.left_out());
   if (!csv) return failure("the ledger is recovered, but {} cannot be read", directory.left_out().string());
   report_left_out(csv, fmt::format("They are listed in {}.", directory.left_out().string()), output);
@@ -215,6 +228,7 @@ Expected<> recover(const Options& options, Output& output) {
   KEELHOLD_TRY(found);
   report(found->descent, cluster->seats(), output);
   report_end_of_stores(found->end_of_stores, output);
+  report_stores_ahead(found->stores_ahead, output);
   std::istringstream csv(found->left_out);
   report_left_out(csv, "A recovery lists them in a file.", output);
   if (options.motion.empty()) return {};

@@ -18,6 +18,10 @@ fs::path end_of_stores_file(const ClusterDirectory& directory) {
   return directory.recovered() / "end-of-stores";
 }
 
+fs::path stores_ahead_file(const ClusterDirectory& directory) {
+  return directory.recovered() / "stores-ahead";
+}
+
 Expected<> check_new_keys(const Cluster& lost, const PlanKeys& keys) {
   if (!keeps_enough_operators(keys.operators, lost.genesis())) {
     return failure(
@@ -58,6 +62,8 @@ Expected<Examination> write_ledger(const Cluster& cluster, const ClusterDirector
   if (salvaged->end_of_stores)
     KEELHOLD_TRY(
         store_file(end_of_stores_file(directory), encode(*salvaged->end_of_stores), Readers::everyone));
+  if (!salvaged->stores_ahead.empty())
+    KEELHOLD_TRY(store_file(stores_ahead_file(directory), encode(salvaged->stores_ahead), Readers::everyone));
   if (survivors.keep_stores)
     KEELHOLD_TRY(store_file(directory.recovered() / stores_kept_mark, {}, Readers::everyone));
   return findings;
@@ -139,7 +145,9 @@ Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, con
   if (survivors.keep_stores && directory.root() == lost.root()) fs::remove(next.stores());
   if (directory.root() == lost.root()) {
     for (const fs::path& file : fs::directory_iterator(next.recovered())) {
-      if (file != end_of_stores_file(next) && file.filename() != stores_kept_mark) fs::remove(file);
+      if (file != end_of_stores_file(next) && file != stores_ahead_file(next) &&
+          file.filename() != stores_kept_mark)
+        fs::remove(file);
     }
     KEELHOLD_TRY(note_survivors(*cluster, lost, survivors, next));
   }
@@ -206,6 +214,12 @@ std::optional<EndOfStores> end_of_stores(const ClusterDirectory& recovered) {
   return end ? std::optional(*end) : std::nullopt;
 }
 
+std::vector<StoreAhead> stores_ahead(const ClusterDirectory& recovered) {
+  return load_file(stores_ahead_file(recovered), kib)
+      .and_then(decode<std::vector<StoreAhead>>)
+      .value_or(std::vector<StoreAhead>());
+}
+
 Survivors at_date_of(const Motion& motion, Survivors survivors) {
   if (const auto& descent = motion.genesis.descent) survivors.date = descent->renumbering.date;
   return survivors;
@@ -217,7 +231,8 @@ Expected<Examination> examine(const ClusterDirectory& lost, const Survivors& sur
   const auto discard = [](const SealedSegment& /*segment*/) { return Expected<>{}; };
   return salvage(*cluster, lost, survivors, discard).map([](Salvaged salvaged) {
     salvaged.descent.ledger = digest_of(manifest_of(Height{}, salvaged.ledger.snapshot()));
-    return Examination{salvaged.descent, to_csv(salvaged.left_out), salvaged.end_of_stores};
+    return Examination{salvaged.descent, to_csv(salvaged.left_out), salvaged.end_of_stores,
+                       salvaged.stores_ahead};
   });
 }
 

@@ -12,6 +12,7 @@ struct Examination {
   Descent descent;
   std::string left_out;  // as a recovery would write it to ClusterDirectory::left_out()
   std::optional<EndOfStores> end_of_stores;
+  std::vector<StoreAhead> stores_ahead;
 
   Digest left_out_digest() const { return sha256({bytes_of(left_out)}); }
   // Whether the motion founds a cluster on exactly these findings.
@@ -20,6 +21,8 @@ struct Examination {
 
 // Nothing unless the cluster in that directory was recovered from stores alone.
 std::optional<EndOfStores> end_of_stores(const ClusterDirectory& recovered);
+// Those that its recovery passed over.
+std::vector<StoreAhead> stores_ahead(const ClusterDirectory& recovered);
 
 // The same survivors, to be recovered at the date that the motion has chosen.
 Survivors at_date_of(const Motion& motion, Survivors survivors);

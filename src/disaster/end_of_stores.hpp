@@ -12,4 +12,10 @@ struct EndOfStores {
   u64 checkpoints_passed_over = 0;  // newer ones that are unfinished, damaged, or ahead of the segments
 };
 
+// A seat whose segments or stored checkpoint claim more than was recovered. Up to f stop no recovery.
+struct StoreAhead {
+  Seat seat = 0;
+  u64 entries = 0;
+};
+
 }  // namespace keelhold

@@ -65,23 +65,53 @@ struct FurthestSegments {
   std::set<Seat> seats;
 };
 
+// By the entries that each seat has, in segments or in a stored checkpoint from after the trail's state.
+struct FurthestStores {
+  FurthestStores(const Cluster& cluster, const Remains& remains, const Trail& trail, bool accepts_loss) {
+    for (const auto& [range, disk] : remains.segments) add(disk.seat, range.end * cluster.segment_entries());
+    for (const auto& [seat, stored] : stored_sizes(cluster, remains, trail, accepts_loss)) {
+      if (stored) add(seat, *stored);
+    }
+  }
+
+  void add(Seat seat, u64 entries) {
+    if (entries > size) seats.clear();
+    size = std::max(size, entries);
+    if (entries == size) seats.insert(seat);
+  }
+
+  // The end of a refusal. Nothing unless they have more than it has spoken of.
+  std::string beyond(u64 entries) const {
+    if (size <= entries) return "";
+    return fmt::format(". But that is only {} entries, and seats {} are FURTHER AHEAD, with {} in their stores",
+                       entries, seats, size);
+  }
+
+  u64 size = 0;
+  std::set<Seat> seats;
+};
+
 // Nothing unless a store has more than the longest log leads to.
-std::string stores_beyond_logs(const Cluster& cluster, const Remains& remains) {
+std::string stores_beyond_logs(const Cluster& cluster, const Remains& remains, bool accepts_loss) {
   const auto longest = std::ranges::max_element(remains.reach, {}, [](const auto& one) { return one.second; });
   if (longest == remains.reach.end()) return "";
   const Trail trail = follow_trail(cluster, remains, longest->first);
-  const FurthestSegments furthest(remains);
-  if (!trail.state || furthest.end <= trail.state->ledger().journal().sealed()) return "";
-  return fmt::format(". But that is only {} entries, and seats {} are FURTHER AHEAD, with {} in their segments",
-                     trail.state->ledger().journal().size(), furthest.seats,
-                     furthest.end * cluster.segment_entries());
+  return FurthestStores(cluster, remains, trail, accepts_loss)
+      .beyond(trail.state ? trail.state->ledger().journal().size() : 0);
+}
+
+tl::unexpected<Error> disputed_checkpoints(const Cluster& cluster, const Remains& remains, bool accepts_loss) {
+  const FurthestStores furthest(cluster, remains, {}, accepts_loss);
+  return disputed(fmt::format("nothing confirms the stores' checkpoints, and seats {} reach furthest, with {} entries",
+                              furthest.seats, furthest.size));
 }
 
 tl::unexpected<Error> disputed(const Cluster& cluster, const Remains& remains, const Trail& trail,
-                               const LockChoices& choices) {
+                               const SalvageOrders& orders) {
+  const LockChoices& choices = orders.locks;
   std::string what;
   for (const LogFlaw& flaw : trail.flaws) what += to_string(flaw) + "; ";
-  what += *trail.dispute + stores_beyond_logs(cluster, remains);
+  what += *trail.dispute + stores_beyond_logs(cluster, remains, orders.accept_lost_history);
   if (!trail.is_dispute_about_locks) return disputed(what);
   if (!choices.accepted.empty()) {
     const Seat furthest = std::ranges::max(choices.accepted, {}, [&](Seat seat) {
@@ -208,7 +238,11 @@ class Salvager {
     descent.journal_size = ledger->journal().size();
     descent.journal_root = ledger->journal().root();
     KEELHOLD_TRY(hand_on_segments(ledger->journal()));
-    return Salvaged{std::move(*ledger), descent, std::move(left_out), end};
+    std::vector<StoreAhead> ahead;
+    for (const auto& [seat, entries] : stores_ahead_) {
+      if (!is_complete) ahead.push_back({seat, entries});
+    }
+    return Salvaged{std::move(*ledger), descent, std::move(left_out), end, std::move(ahead)};
   }
 
  private:
@@ -299,15 +333,22 @@ class Salvager {
     if (versions.empty() && orders_.trusted) KEELHOLD_TRY(history_.check_all_was_read(orders_.trusted));
     if (versions.empty()) std::erase_if(ahead, [&](Seat seat) { return next_of(seat).has_only_rivals; });
     if (ahead.empty()) return false;
+    // Should the journal end here.
+    for (const auto& [range, disk] : remains_.segments) {
+      if (versions.empty() && ahead.contains(disk.seat))
+        note_ahead(disk.seat, range.end * cluster_.segment_entries());
+    }
     if (!orders_.trusted) {
       // The operators have given up those seats' last blocks, and so the segments that those blocks sealed.
       const auto is_unfollowed = [&](Seat seat) { return trail_.unfollowed.contains(seat); };
       if (orders_.locks.leave_out && ahead.size() < cluster_.weak_quorum() &&
           std::ranges::all_of(ahead, is_unfollowed))
         return false;
-      return disputed(fmt::format("nothing confirms {}, and seats {} claim segments up to {}",
+      return disputed(fmt::format("nothing confirms {}, and seats {} claim segments up to {}{}",
                                   segment_name(sealed()), FurthestSegments(remains_).seats,
-                                  segment_name(segments_end() - 1)));
+                                  segment_name(segments_end() - 1),
+                                  FurthestStores(cluster_, remains_, trail_, orders_.accept_lost_history)
+                                      .beyond(segments_end() * cluster_.segment_entries())));
     }
     used_trust_ = true;
     if (!ahead.contains(*orders_.trusted)) {
@@ -331,9 +372,12 @@ class Salvager {
   }
 
   // As with later segments, what f + 1 stores have is not given up unasked.
-  Expected<> check_stored_checkpoints() const {
+  Expected<> check_stored_checkpoints() {
     auto ahead = stored_sizes(cluster_, remains_, trail_, orders_.accept_lost_history);
     std::erase_if(ahead, [&](const auto& one) { return one.second && *one.second <= reenactment_.size(); });
+    for (const auto& [seat, size] : ahead) {
+      if (size) note_ahead(seat, *size);
+    }
     if (ahead.size() < cluster_.weak_quorum()) return {};
     for (const auto& one : ahead) KEELHOLD_TRY(one.second);
     const auto [seat, size] = *std::ranges::max_element(ahead, {}, [](const auto& one) { return *one.second; });
@@ -342,6 +386,8 @@ class Salvager {
         "no replica's disk and trust one of those seats, or leave them out with --ignore-seat",
         reenactment_.size(), fmt::join(std::views::keys(ahead), ", "), seat, *size);
   }
+
+  void note_ahead(Seat seat, u64 entries) { stores_ahead_[seat] = std::max(stores_ahead_[seat], entries); }
 
   // The logs may have led into it.
   Expected<> take_segment(ByteView entries) {
@@ -371,6 +417,7 @@ class Salvager {
   const Trail& trail_;
   JournalPrefix proved_;
   bool used_trust_ = false;
+  std::map<Seat, u64> stores_ahead_;
   Stragglers stragglers_;
   Reenactment reenactment_;
 };
@@ -451,7 +498,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
   Trail& trail = checked.dispute ? believed : checked;
   if (orders.refuse_damage) KEELHOLD_TRY(check_damage(cluster, *remains, trail, orders.trusted));
   if (believed.dispute)
-    return orders.trusted ? failure("{}", *believed.dispute) : disputed(cluster, *remains, believed, orders.locks);
+    return orders.trusted ? failure("{}", *believed.dispute) : disputed(cluster, *remains, believed, orders);
   if (checked.dispute && orders.trusted && !believed.state && remains->survivors.contains(*orders.trusted)) {
     return failure(
         "seat {} has no intact checkpoint: trust another, or remove the replicas' disks to recover from "
@@ -461,9 +508,8 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
   const JournalPrefix proved = checked.proved;
   if (!trail.state && orders.trusted)
     return salvage_stores(cluster, orders, sink, *remains, std::move(trail), proved);
-  if (remains->checkpoints.empty() && remains->segments.empty())
-    return disputed("nothing confirms the stores' checkpoints");
-  if (orders.accept_lost_history && !trail.state) return disputed("nothing confirms the stores' checkpoints");
+  if ((remains->checkpoints.empty() && remains->segments.empty()) || (orders.accept_lost_history && !trail.state))
+    return disputed_checkpoints(cluster, *remains, orders.accept_lost_history);
   if (orders.keep_stores && !orders.accept_lost_history)
     return failure("--keep-stores is for when no replica's disk has survived");
   Salvager salvager(cluster, orders, sink, *remains, trail, proved, given_state(orders, trail));

@@ -47,6 +47,7 @@ struct Salvaged {
   Descent descent;  // all but the ledger's digest
   LeftOut left_out;
   std::optional<EndOfStores> end_of_stores;
+  std::vector<StoreAhead> stores_ahead;  // none if the logs prove the ledger complete
 };
 
 // Hands `sink` every sealed segment, in order. Rather than guess, it fails, and says what the operators must

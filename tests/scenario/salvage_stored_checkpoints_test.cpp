@@ -5,7 +5,6 @@
 #include "disaster/later_clusters.hpp"
 #include "disaster/passed_over.hpp"
 #include "fakes/fake_store.hpp"
-#include "fakes/known_bug.hpp"
 #include "history/file_store.hpp"
 #include "history/store_marks.hpp"
 #include "history/stored_checkpoint.hpp"
@@ -70,8 +69,27 @@ TEST_F(LaterCheckpoints, OfOneStoreAreNamedWhenASeatMustBeTrusted) {
   disks.push_back(stores[0]);
   const auto refused = salvage_from(disks);
   ASSERT_FALSE(refused);
-  const KnownBug known("W1101");
   EXPECT_THAT(refused.error().message, HasSubstr("seats {0} are FURTHER AHEAD"));
+  EXPECT_THAT(salvage_from({stores[1]}).error().message, HasSubstr("seats {1} reach furthest"));
+
+  const auto kept = salvage_from(disks, 0).value();
+  EXPECT_TRUE(kept.stores_ahead.empty());
+  const auto ahead = salvage_from(disks, 3).value().stores_ahead;
+  ASSERT_EQ(ahead.size(), 1U);
+  EXPECT_EQ(ahead[0].seat, 0);
+  EXPECT_EQ(ahead[0].entries, kept.end_of_stores->position);
+  EXPECT_GT(ahead[0].entries, behind + 30);
+}
+
+TEST_F(LaterCheckpoints, OutrankSegments) {
+  begin();
+  fall_behind();
+  std::vector<SurvivingDisk> disks = disks_of({0, 1}, Role::vault);
+  disks.push_back(stores[1]);
+  const u64 size = salvage_from(disks, 1).value().end_of_stores->position;
+  ASSERT_NE(size % stage().cluster().segment_entries(), 0U);
+  EXPECT_THAT(salvage_from(disks).error().message,
+              HasSubstr(fmt::format("seats {{1}} are FURTHER AHEAD, with {}", size)));
 }
 
 TEST_F(LaterCheckpoints, ThatAreAheadOfTheOnlyLogAreNotPassedOver) {
@@ -111,6 +129,15 @@ TEST_F(Salvages, ARefusalNamesTheStoreThatIsFurthestAhead) {
   EXPECT_THAT(refusal_with(disks_of({3}), 1), HasSubstr("seats {1} are FURTHER AHEAD"));
   EXPECT_THAT(refusal_with(disks_of({3}, Role::vault), 1), HasSubstr("seats {1} claim segments"));
   EXPECT_THAT(refusal_with(disks_of({1}, Role::replica), 2), testing::Not(HasSubstr("FURTHER AHEAD")));
+
+  std::vector<SurvivingDisk> disks = disks_of({3});
+  disks.push_back(disks_of({1}, Role::vault).front());
+  const auto ahead = salvage_from(disks, 3).value().stores_ahead;
+  ASSERT_EQ(ahead.size(), 1U);
+  EXPECT_EQ(ahead[0].seat, 1);
+  const Salvaged kept = salvage_from(disks, 1).value();
+  EXPECT_EQ(ahead[0].entries, kept.end_of_stores.value().position);
+  EXPECT_TRUE(kept.stores_ahead.empty());
 }
 
 TEST_F(Salvages, AnEmptyStoreIsNotTrustedBesideAFullOne) {
