@@ -64,6 +64,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [What a segment's file stores besides its entries](segment-file.md) (superseded)
 - [Stores on S3](stores-on-s3.md)
 - [Taking turns at a segment](taking-turns-at-a-segment.md)
+- [Testing a backup](testing-a-backup.md)
 - [When all shards restart at once](when-all-shards-restart.md) (superseded)
 - [History that is written once](write-once-history.md)
 

@@ -203,6 +203,9 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W1200: `pay-file` calls rows unpaid that a dead run still pays](w1200-unpaid-rows-are-paid-later.md)
 - [W1201: `pay-file` skips a short row between ditto marks in the first column](w1201-ditto-marks-in-the-first-column.md)
 - [W1204: The C++ library takes an empty key](w1204-the-library-takes-an-empty-key.md)
+- [W1320: A backup that cannot be restored passes its test](w1320-a-backup-with-a-gap-passes-its-test.md)
+- [W1321: A bucket that can hide its objects is called sealed](w1321-a-bucket-that-can-hide-objects-is-called-sealed.md)
+- [W1322: Junk hides an object in a bucket](w1322-junk-hides-an-object-in-a-bucket.md)
 - [W1460: A settlement lifts a debt far over its cap](w1460-a-settlement-lifts-a-debt-over-its-cap.md)
 - [W1461: `set-time` ends every hold, unannounced](w1461-set-time-ends-every-hold.md)
 - [W1462: The guides pay each net twice](w1462-the-guides-pay-each-net-twice.md)
@@ -391,6 +394,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R1140: No alarm says that transfers are refused](r1140-no-alarm-says-that-transfers-are-refused.md)
 - [R1202: The guide says that a payee can rely on a hold](r1202-the-guide-overstates-a-hold.md)
 - [R1203: `audit --store` on an old backup accuses a sound journal](r1203-an-old-backup-accuses-the-journal.md)
+- [R1323: A key that expires cannot be used, and an idle upload is not repeated](r1323-s3-keys-that-expire-and-idle-uploads.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
