@@ -65,6 +65,7 @@ constexpr std::size_t buffer_bytes = 2 * HttpServer::most_header_bytes;
 
 constexpr ProblemType bad_http{400, "bad-http", "The request is not HTTP/1.1"};
 constexpr ProblemType too_large{413, "too-large", "The request is too large"};
+constexpr ProblemType headers_too_large{431, too_large.name, too_large.title};
 
 std::optional<HttpRequest> head_of(const http::request<http::string_body>& message) {
   auto target = parse_target(message.target());
@@ -82,13 +83,23 @@ std::optional<HttpRequest> head_of(const http::request<http::string_body>& messa
   return request;
 }
 
+// Beast takes a request with any other coding to have no body, and so its body for the next request
+// (RFC 9112, section 6.3).
+bool has_known_framing(const HttpRequest& request, unsigned version) {
+  const auto coding = request.headers.find("transfer-encoding");
+  return coding == request.headers.end() || (version >= 11 && beast::iequals(coding->second, "chunked"));
+}
+
 // Nothing if the client has gone.
 std::optional<Problem> explain(const beast::error_code& error) {
   if (error == http::error::body_limit || error == http::error::header_limit ||
       error == http::error::buffer_overflow) {
-    return Problem{too_large, fmt::format("Keep the body within {} bytes, and the headers within {}.",
-                                          HttpServer::most_body_bytes, HttpServer::most_header_bytes)};
+    return Problem{error == http::error::body_limit ? too_large : headers_too_large,
+                   fmt::format("Keep the body within {} bytes, and the headers within {}.",
+                               HttpServer::most_body_bytes, HttpServer::most_header_bytes)};
   }
+  if (error == http::error::bad_transfer_encoding)
+    return Problem{bad_http, "Give either a Content-Length, or in HTTP/1.1 just `Transfer-Encoding: chunked`."};
   const bool is_from_parser = error.category() == make_error_code(http::error::bad_method).category();
   if (!is_from_parser) return std::nullopt;
   return Problem{bad_http, fmt::format("It cannot be parsed: {}.", error.message())};
@@ -163,6 +174,7 @@ awaitable<beast::error_code> receive(Stream& stream, beast::flat_buffer& buffer,
   if (error) co_return error;
   auto head = head_of(parser.get());  // now, since the parser takes trailers for more headers
   if (!head) co_return http::error::bad_target;
+  if (!has_known_framing(*head, parser.get().version())) co_return http::error::bad_transfer_encoding;
   request = std::move(*head);
   if (parser.get().version() >= 11 && beast::iequals(parser.get()[http::field::expect], "100-continue")) {
     http::response<http::empty_body> go_on(http::status::continue_, parser.get().version());

@@ -207,7 +207,7 @@ def test_trailers_after_a_chunked_body_are_no_headers_and_harm_nothing(cluster, 
             return caller.makefile().readline().split()[1:2]
 
     key = "Idempotency-Key: k\r\n"
-    assert status_of(key, f"Note: {'a' * 70_000}\r\n") == ["413"]
+    assert status_of(key, f"Note: {'a' * 70_000}\r\n") == ["431"]
     assert status_of("", key) == ["400"]
     assert status_of(key, "Note: a\r\n") == ["200"]
 

@@ -75,7 +75,7 @@ class HttpPieces : public testing::Test {
 TEST_F(HttpPieces, TheHeadersLimitIsForAllOfThemTogether) {
   for (const std::size_t cut : {0, 1, 2, 3, 4, 5, 6, 510, 511}) {
     EXPECT_TRUE(answer_to_fields(13, cut).starts_with("HTTP/1.1 200")) << cut;
-    EXPECT_TRUE(answer_to_fields(40, cut).starts_with("HTTP/1.1 413")) << cut;
+    EXPECT_TRUE(answer_to_fields(40, cut).starts_with("HTTP/1.1 431")) << cut;
   }
 }
 
@@ -160,6 +160,30 @@ TEST_F(HttpPieces, ABodyIsTheSameWhereverItIsCut) {
       EXPECT_TRUE(answer_to({request.substr(0, cut)}).starts_with("HTTP/1.1 400")) << cut;
     }
   }
+}
+
+TEST_F(HttpPieces, ABodyIsNeverRunAsARequest) {
+  const std::string inner = "POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\ninner";
+  const std::string chunked = fmt::format("{:x}\r\n{}\r\n0\r\n\r\n", inner.size(), inner);
+  const std::string length = fmt::format("Content-Length: {}\r\n", inner.size());
+  std::vector<std::string> heads{"1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\n",
+                                 "1.1\r\nTransfer-Encoding: chunked\r\n" + length,
+                                 "1.1\r\n" + length + "Transfer-Encoding: chunked\r\n",
+                                 "1.1\r\n" + length + "Transfer-Encoding: gzip\r\n",
+                                 "1.1\r\nContent-Length: 0\r\n" + length,
+                                 "1.1\r\nContent-Length: 0, 43\r\n",
+                                 "1.1\r\nContent-Length:\r\n",
+                                 "1.1\r\nContent-Length: +43\r\n"};
+  for (const char* coding : {"gzip", "identity", "", "chunked, gzip", "gzip, chunked", "chunked, chunked",
+                             "chunked;q=1", "\"chunked\"", "gzip\r\nTransfer-Encoding: chunked"})
+    heads.push_back(fmt::format("1.1\r\nTransfer-Encoding: {}\r\n", coding));
+  for (const std::string& head : heads) {
+    for (const std::string& body : {inner, chunked}) {
+      const std::string answer = answer_to({fmt::format("GET / HTTP/{}\r\n{}", head, body)});
+      EXPECT_TRUE(answer.starts_with("HTTP/1.1 400") && answer.find("inner") == std::string::npos) << head << answer;
+    }
+  }
+  EXPECT_TRUE(answer_to({"GET / HTTP/1.1\r\nTransfer-Encoding: Chunked\r\n\r\n" + chunked}).ends_with(inner));
 }
 
 TEST_F(HttpPieces, AnEmptyChunkedBodyInSingleBytesEndsNoProcess) {
