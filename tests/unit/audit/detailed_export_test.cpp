@@ -85,9 +85,11 @@ TEST(DetailedExports, GiveOneMembersWindowAndNothingOfAnothersVolume) {
 
 TEST(DetailedExports, KeepUsersTextAsText) {
   const std::map<std::string, std::string> cells{
-      {"=1+1", "'=1+1"},         {"+A1", "'+A1"},     {"-A1", "'-A1"},
-      {"@SUM(A1)", "'@SUM(A1)"}, {"\t=A1", "'\t=A1"}, {" =A1", "' =A1"},
-      {"'tis", "''tis"},         {"a=b", "a=b"},      {"a\",\r\n=b é", "a\"\",\r\n=b é"}};
+      {"=1+1", "'=1+1"},         {"+A1", "'+A1"},      {"-A1", "'-A1"},
+      {"@SUM(A1)", "'@SUM(A1)"}, {"\t=A1", "'\t'=A1"}, {" =A1", "' =A1"},
+      {"'tis", "''tis"},         {"a=b", "a=b"},       {"a\",\r\n=b é", "a\"\",\r\n'=b é"},
+      {"7;=1;x", "7;'=1;x"},     {"7| +1", "7|' +1"},  {"7;\"=1", "7;'\"\"=1"},
+      {"7;'x", "7;''x"},         {"a; b;", "a; b;"},   {"a - b, -5", "a - b, -5"}};
   TestLedger test;
   for (const auto& [text, cell] : cells) {
     test.call(0, MakeTransfer{0, 1, 1, {'=', 'A', '1'}, {.end_to_end_id = "@x", .remittance = text}});
