@@ -23,8 +23,9 @@ struct CallVerdict {
 };
 
 using FinalVerdict = std::variant<OldEntry, UnpaidRest, CallVerdict>;
-// Nothing means unknown, and never that there is no verdict.
-using OnVerdict = std::function<void(const std::optional<FinalVerdict>& verdict)>;
+// Nothing means that a whole search has found none so far. A search that failed is a problem.
+using FoundVerdict = OrProblem<std::optional<FinalVerdict>>;
+using OnVerdict = std::function<void(const FoundVerdict& verdict)>;
 
 // The payer's answer, or the verdicts of a key that executed in format 1.
 using CallAnswer = std::variant<PayAnswer, std::vector<FinalVerdict>>;

@@ -20,22 +20,23 @@ std::optional<FinalVerdict> verdict_at(const PlacedEntry& placed) {
   return CallVerdict{*operation, result_in(placed.position, *entry)};
 }
 
-using OnFound = std::function<void(const OrProblem<std::optional<FinalVerdict>>&)>;
-
 // For a name that no entry bears by itself.
-void find_by_key(const Exchange& exchange, const Book& book, const OnFound& done) {
+void find_by_key(const Exchange& exchange, const Book& book, const OnVerdict& done) {
   const TransferName name = exchange.name;
-  const auto in_new_journal = [&book, name, deadline = exchange.deadline, done] {
-    if (name.check == 0) return done(std::nullopt);
-    book.payer.find(name.key_prefix(), deadline, [name, done](const ReadReply<RecordedCall>& call) {
-      done(call ? verdict_in(*call, name.index_in(*call)) : std::nullopt);
+  const auto in_new_journal = [&book, &gateway = exchange.backend.gateway, name, deadline = exchange.deadline,
+                               done](const FoundVerdict& if_absent) {
+    if (name.check == 0) return done(if_absent);
+    book.payer.find(name.key_prefix(), deadline, [=, &gateway](const ReadReply<RecordedCall>& call) {
+      if (call) return done(verdict_in(*call, name.index_in(*call)));
+      if (call.error() == ReadError::not_found) return done(if_absent);
+      done(tl::unexpected(problem_of(call.error(), gateway.trouble())));
     });
   };
-  if (!book.upgraded) return in_new_journal();
+  if (!book.upgraded) return in_new_journal(std::nullopt);
   book.upgraded->look_up(name, exchange.deadline, done, in_new_journal);
 }
 
-void with_book(const Exchange& exchange, const OnFound& done, std::function<void(const Book&)> use) {
+void with_book(const Exchange& exchange, const OnVerdict& done, std::function<void(const Book&)> use) {
   exchange.backend.books.open(*exchange.book, exchange.deadline,
                               [done, use = std::move(use)](const auto& book) {
                                 if (!book) return done(tl::unexpected(book.error()));
@@ -43,7 +44,7 @@ void with_book(const Exchange& exchange, const OnFound& done, std::function<void
                               });
 }
 
-void find_by_id(const Exchange& exchange, const OnFound& done) {
+void find_by_id(const Exchange& exchange, const OnVerdict& done) {
   const TransferName name = exchange.name;
   const auto take = [=](const ReadReply<PlacedEntry>& placed) {
     if (!placed && placed.error() == ReadError::not_found)
@@ -60,7 +61,7 @@ void find_by_id(const Exchange& exchange, const OnFound& done) {
   exchange.backend.gateway.look_up(*exchange.book, name.number, exchange.deadline, take);
 }
 
-void find_verdict(const Exchange& exchange, const OnFound& done) {
+void find_verdict(const Exchange& exchange, const OnVerdict& done) {
   if (exchange.name.check == 0) return find_by_id(exchange, done);
   with_book(exchange, done, [=](const Book& book) {
     if (exchange.name.number <= book.payer.book()->format1.last_id) return find_by_id(exchange, done);
@@ -79,7 +80,7 @@ std::optional<TransferId> id_of(const FinalVerdict& verdict) {
 }  // namespace
 
 void get_transfer(const HttpRequest& /*request*/, Exchange exchange) {
-  find_verdict(exchange, [exchange](const OrProblem<std::optional<FinalVerdict>>& found) {
+  find_verdict(exchange, [exchange](const FoundVerdict& found) {
     if (!found && found.error().type.status != problems::unavailable.status)
       return exchange.respond(refusal(found.error()));
     JsonObject body = new_json_object();
@@ -94,12 +95,10 @@ void get_transfer(const HttpRequest& /*request*/, Exchange exchange) {
 }
 
 void get_receipt(const HttpRequest& /*request*/, Exchange exchange) {
-  find_verdict(exchange, [exchange](const OrProblem<std::optional<FinalVerdict>>& found) {
+  find_verdict(exchange, [exchange](const FoundVerdict& found) {
     Backend& backend = exchange.backend;
     if (!found) return exchange.respond(refusal(found.error()));
     const auto id = *found ? id_of(**found) : std::nullopt;
-    if (!id && backend.runtime.now() >= exchange.deadline)
-      return exchange.respond(backend.failed(ReadError::unavailable));
     if (!id) {
       return exchange.respond(
           refusal({problems::not_found, "That id has no verdict so far. If it is under way, ask again."}));

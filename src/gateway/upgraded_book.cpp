@@ -123,17 +123,18 @@ void UpgradedBook::send(const Attempt& attempt, PayRequest request, BookPayer::O
   payer_.pay(std::move(request), attempt.deadline, std::move(done));
 }
 
-void UpgradedBook::look_up(const TransferName& name, Time deadline, OnVerdict done,
-                           std::function<void()> otherwise) {
+void UpgradedBook::look_up(const TransferName& name, Time deadline, OnVerdict done, OnVerdict otherwise) {
   outbox_.trace(name.number, deadline, [=, this](const OrProblem<std::optional<OldRecord>>& traced) {
     const auto is_named = [&](const OldTransfer& one) {
       return one.id == name.number && (name.check == 0 || one.origin == name.check);
     };
-    if (!traced || !*traced || std::ranges::none_of((*traced)->releases, is_named)) return otherwise();
+    if (!traced) return otherwise(tl::unexpected(traced.error()));
+    if (!*traced || std::ranges::none_of((*traced)->releases, is_named)) return otherwise(std::nullopt);
     const OldRecord& record = **traced;
     if (!record.key) return look_up(record, OldKey{{record.releases}}, deadline, done);
     outbox_.find(*record.key, deadline, [=, this](const OrProblem<std::optional<OldKey>>& key) {
-      if (!key || !*key) return done(std::nullopt);
+      if (!key) return done(tl::unexpected(key.error()));
+      if (!*key) return done(std::nullopt);
       look_up(record, **key, deadline, done);
     });
   });
@@ -141,12 +142,17 @@ void UpgradedBook::look_up(const TransferName& name, Time deadline, OnVerdict do
 
 void UpgradedBook::look_up(const OldRecord& record, const OldKey& key, Time deadline, const OnVerdict& done) {
   fetch_old_entries(gateway_, book_, key, old_book(), deadline, [=, this](ReadReply<OldEntries> entries) {
-    if (!entries) return done(std::nullopt);
+    if (!entries) {
+      const ReadError error =
+          entries.error() == ReadError::not_found ? ReadError::unavailable : entries.error();
+      return done(tl::unexpected(problem_of(error, gateway_.trouble())));
+    }
     const OldKeyRuling ruling = rule_on(key, old_book(), {.old_entries = std::move(*entries)});
     if (ruling.step == Step::tell_old_verdicts) return done(verdicts_in(ruling, key).at(record.index));
     if (!record.key) return done(std::nullopt);
-    find_in_new_journal(*record.key, deadline, [=](const ReadReply<RecordedCall>& call) {
-      if (!call) return done(std::nullopt);
+    find_in_new_journal(*record.key, deadline, [=, this](const ReadReply<RecordedCall>& call) {
+      if (!call && call.error() == ReadError::not_found) return done(std::nullopt);
+      if (!call) return done(tl::unexpected(problem_of(call.error(), gateway_.trouble())));
       const bool is_same =
           std::ranges::equal(call->operations, key.transfers, {}, {},
                              [](const auto& releases) { return as_operation(releases.front().payment); });

@@ -21,8 +21,9 @@ class UpgradedBook {
 
   void pay(PayRequest request, Time deadline, OnCallAnswer done);
   // Follows a name of format 1 through its releases, and to the new journal. A bare id must be a discard's.
-  // If the outbox has no such name, `otherwise` runs in the place of `done`.
-  void look_up(const TransferName& name, Time deadline, OnVerdict done, std::function<void()> otherwise);
+  // If the outbox has no such name, `otherwise` runs in the place of `done`. So it does if the outbox
+  // cannot be read. It is given what to tell if it finds nothing either.
+  void look_up(const TransferName& name, Time deadline, OnVerdict done, OnVerdict otherwise);
   // Whether the outbox can be used.
   void check(Time deadline, std::function<void(const OrProblem<>&)> done);
   bool is_unsafe() const { return outbox_.is_unsafe(); }
