@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cli/options.hpp"
+#include "client/text_forms.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -26,11 +27,22 @@ CLI::Validator finite_number() {
   return {check, ""};
 }
 
+CLI::Validator account_number() {
+  const auto check = [](const std::string& text) -> std::string {
+    const bool is_padded = parse_whole_number(text) && !parse_canonical_number(text);
+    return is_padded ? text + " has a leading zero, which no account of this ledger has" : "";
+  };
+  return {check, ""};
+}
+
 void require_decimal_numbers(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     if (option->get_items_expected_max() == 0) continue;
     if (option->get_type_name().starts_with("UINT")) option->transform(whole_number());
     if (option->get_type_name().starts_with("FLOAT")) option->transform(finite_number());
+    // The last transform runs first.
+    if (option->check_lname("account") || option->check_lname("debit") || option->check_lname("credit"))
+      option->transform(account_number());
   }
   for (CLI::App* nested : command.get_subcommands({})) require_decimal_numbers(*nested);
 }

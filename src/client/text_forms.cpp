@@ -64,4 +64,8 @@ std::optional<u64> parse_whole_number(std::string_view text) {
   return error == std::errc() && end == text.data() + text.size() ? std::optional(value) : std::nullopt;
 }
 
+std::optional<u64> parse_canonical_number(std::string_view text) {
+  return text.size() > 1 && text.starts_with('0') ? std::nullopt : parse_whole_number(text);
+}
+
 }  // namespace keelhold

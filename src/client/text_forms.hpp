@@ -21,5 +21,7 @@ std::string format_time(Time time);
 
 // Decimal digits and nothing else.
 std::optional<u64> parse_whole_number(std::string_view text);
+// Nor a leading zero. An account that has one is another system's, and must not pass for the ledger's.
+std::optional<u64> parse_canonical_number(std::string_view text);
 
 }  // namespace keelhold

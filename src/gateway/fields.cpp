@@ -1,7 +1,7 @@
 #include "gateway/fields.hpp"
 
 #include "client/text_forms.hpp"
-#include "gateway/requests.hpp"
+#include "gateway/problems.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {

@@ -38,7 +38,8 @@ OrProblem<> check_understood(const HttpRequest& request, std::span<const std::st
   for (const auto& [name, value] : request.headers) {
     // Others are for proxies and caches, and HTTP lets a server ignore them.
     const bool is_unknown = name.starts_with("keelhold-") && name != "keelhold-gateway";
-    const bool is_condition = name == "if-match" || name == "x-http-method-override";
+    const bool is_condition = name == "if-match" || name == "if-none-match" || name == "if-unmodified-since" ||
+                              name == "x-http-method-override";
     if (is_unknown || (is_post && is_condition))
       return problem(problems::bad_header, fmt::format("Remove the header `{}`.", shortened(name)));
   }
@@ -86,10 +87,6 @@ OrProblem<EventsQuery> read_events_query(const HttpRequest& request) {
     }
   }
   return check_limit(query.limit).map([&] { return query; });
-}
-
-std::optional<u64> parse_canonical_number(std::string_view text) {
-  return text.size() > 1 && text.starts_with('0') ? std::nullopt : parse_whole_number(text);
 }
 
 }  // namespace keelhold

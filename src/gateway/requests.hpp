@@ -29,7 +29,4 @@ struct EventsQuery {
 
 OrProblem<EventsQuery> read_events_query(const HttpRequest& request);
 
-// Decimal digits, with no leading zero.
-std::optional<u64> parse_canonical_number(std::string_view text);
-
 }  // namespace keelhold

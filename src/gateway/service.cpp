@@ -1,5 +1,6 @@
 #include "gateway/service.hpp"
 
+#include "client/text_forms.hpp"
 #include "gateway/requests.hpp"
 
 namespace keelhold {
@@ -17,6 +18,14 @@ std::optional<std::string_view> match(std::string_view pattern, std::string_view
   const std::string_view part = path.substr(start, path.find('/', start) - start);
   if (path.substr(start + part.size()) != pattern.substr(start + any_part.size())) return std::nullopt;
   return part;
+}
+
+// Lets a caller see that an answer is to its own request, whatever has shared or reused its connection.
+Respond echoing(std::string tag, Respond respond) {
+  return [tag = std::move(tag), respond = std::move(respond)](HttpResponse response) {
+    response.headers["Request-Tag"] = tag;
+    respond(std::move(response));
+  };
 }
 
 }  // namespace
@@ -54,6 +63,8 @@ const std::vector<Service::Route>& Service::routes() {
 }
 
 void Service::handle(const HttpRequest& request, Respond respond) {
+  if (const std::string_view tag = request.header("request-tag"); !tag.empty())
+    respond = echoing(std::string(tag), std::move(respond));
   if (const auto allowed = access_.check(request); !allowed)
     return counted(no_route, std::move(respond))(refusal(allowed.error()));
   for (const Route& route : routes()) {
@@ -82,10 +93,12 @@ void Service::serve(const Route& route, std::string_view part, const HttpRequest
     return respond(wrong.response({{"Allow", is_read ? "GET, HEAD" : std::string(route.method)}}));
   }
   const auto name = TransferName::parse(part);
-  if (!name || (name->check != 0 && !route.path.starts_with("/v1/transfers/"))) {
+  const bool is_bad_account = route.path.starts_with("/v1/accounts/") && !parse_canonical_number(part);
+  if (!name || is_bad_account || (name->check != 0 && !route.path.starts_with("/v1/transfers/"))) {
     return respond(
         refusal({problems::bad_parameter,
-                 "Write an account, position or window in decimal digits, and an id as it was told."}));
+                 "Write an account, position or window in decimal digits with no leading zero, and an id as it "
+                 "was told."}));
   }
   const auto named = check_understood(request, route.parameters).and_then([&] { return read_book(request); });
   if (!named) return respond(refusal(named.error()));

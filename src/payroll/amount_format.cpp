@@ -74,6 +74,11 @@ bool AmountFormat::has_decimals(std::string_view text) const {
 }
 
 Expected<Amount> AmountFormat::parse(std::string_view text) const {
+  const auto amount = parse_allowing_zero(text);
+  return amount == 0U ? failure("is not above 0") : amount;
+}
+
+Expected<Amount> AmountFormat::parse_allowing_zero(std::string_view text) const {
   constexpr std::size_t max_bytes = 100;
   if (text.size() > max_bytes) return failure("is too long for a number");
   if (is_rounded_number(text)) {
@@ -99,12 +104,16 @@ Expected<Amount> AmountFormat::parse(std::string_view text) const {
         "is ambiguous: amounts are digits alone, in minor units, and a point or comma could mark decimals or "
         "thousands. Write 123450 for 1,234.50, or show the file's way with --amount-format 1,234.56");
   }
-  if (fraction.size() > decimals_) return failure("has more than {} decimals", decimals_);
+  // Databases write 3100.0000. But 3.100 may be another country's thousands.
+  const bool may_be_group =
+      fraction.size() == group_digits && mark <= group_digits && !number.starts_with('0');
+  if (fraction.size() > decimals_ && (may_be_group || fraction.find_first_not_of('0', decimals_) != npos))
+    return failure("has more than {} decimals: round it in the file, since the format shows the currency's",
+                   decimals_);
   fraction.resize(decimals_, '0');
   const auto amount = parse_whole_number(*whole + fraction);
   if (!amount || *amount > limits::money)
     return failure("is over the limit of {} minor units", limits::money);
-  if (*amount == 0) return failure("is not above 0");
   return *amount;
 }
 

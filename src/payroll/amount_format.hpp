@@ -18,8 +18,13 @@ class AmountFormat {
 
   // In minor units. The error completes a sentence that begins with the text.
   Expected<Amount> parse(std::string_view text) const;
+  Expected<Amount> parse_allowing_zero(std::string_view text) const;
   // It has this format's decimal mark between two digits.
   bool has_decimals(std::string_view text) const;
+
+  bool is_in_minor_units() const { return example_.empty(); }
+  std::size_t decimals() const { return decimals_; }
+  std::string currency_sign() const { return prefix_ + suffix_; }
 
  private:
   std::optional<std::string> without_groups(std::string_view whole) const;

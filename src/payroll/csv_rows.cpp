@@ -14,10 +14,13 @@ struct Reading {
   const std::function<void(const CsvRow&)>& take;
   CsvRow row;
   int last_end = 0;
+  bool is_too_large = false;
 };
 
 void on_cell(void* text, std::size_t size, void* context) {
-  CsvRow& row = static_cast<Reading*>(context)->row;
+  auto& [take, row, last_end, is_too_large] = *static_cast<Reading*>(context);
+  is_too_large = is_too_large || row.cells.size() == max_csv_columns || size > max_csv_cell_bytes;
+  if (is_too_large) return;
   const std::string_view cell(static_cast<const char*>(text), size);
   if (cell.find_first_of("\r\n") != std::string_view::npos)
     row.of_several_lines.emplace(row.cells.size(), cell);
@@ -26,7 +29,8 @@ void on_cell(void* text, std::size_t size, void* context) {
 
 // `end` is the character that ended the row, or -1 for the file's end.
 void on_row(int end, void* context) {
-  auto& [take, row, last_end] = *static_cast<Reading*>(context);
+  auto& [take, row, last_end, is_too_large] = *static_cast<Reading*>(context);
+  if (is_too_large) return;
   if (std::exchange(last_end, end) == '\r' && end == '\n' && row.cells.empty()) return;
   row.has_line_end = end != -1;
   if (std::ranges::any_of(row.cells, [](const std::string& cell) { return !cell.empty(); })) take(row);
@@ -66,6 +70,10 @@ Expected<> read_csv(std::string_view text, char separator, const std::function<v
       csv_parse(&parser, text.data(), text.size(), on_cell, on_row, &reading) == text.size() &&
       csv_fini(&parser, on_cell, on_row, &reading) == 0;
   csv_free(&parser);
+  if (reading.is_too_large) {
+    return failure("row {} has more than {} cells, or a cell of more than {} bytes", reading.row.number,
+                   max_csv_columns, max_csv_cell_bytes);
+  }
   if (is_whole) return {};
   return failure(
       "row {} has a quotation mark that is misplaced or never closed. Put its whole cell in quotation marks, "

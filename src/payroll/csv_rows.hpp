@@ -27,8 +27,12 @@ struct InnerLine {
 
 std::vector<InnerLine> lines_within(const CsvRow& row, std::size_t column, char separator);
 
+// As many as a spreadsheet has. They bound the memory that one row takes.
+inline constexpr std::size_t max_csv_columns = 16'384;
+inline constexpr std::size_t max_csv_cell_bytes = 131'072;
+
 // Gives each row that has any text to `take`, in order. It stops at a misplaced quotation mark, since the
-// rows after that cannot be told apart.
+// rows after that cannot be told apart, and at a row that is beyond those limits.
 Expected<> read_csv(std::string_view text, char separator, const std::function<void(const CsvRow&)>& take);
 
 }  // namespace keelhold

@@ -5,6 +5,7 @@
 
 #include "client/text_forms.hpp"
 #include "payroll/csv_rows.hpp"
+#include "payroll/row_marks.hpp"
 
 namespace keelhold {
 namespace {
@@ -46,6 +47,11 @@ struct Header {
   CsvRow row;
   std::multimap<Field, std::size_t> columns;
 };
+
+std::string name_of_column(const Header& header, std::size_t column) {
+  const std::string& heading = header.row.cells[column];
+  return heading.empty() ? fmt::format("column {}", column + 1) : heading;
+}
 
 Expected<std::map<std::string, Field>> fields_by_heading(const PayrollLayout& layout) {
   std::map<std::string, Field> fields;
@@ -97,6 +103,75 @@ Expected<> check_header(const Header& header, const PayrollLayout& layout) {
   return failure("name the paying account either in a column `debit` or with --debit, but not in both");
 }
 
+// Some programs end each row with a separator, but not the header. If only some rows have a cell too many,
+// those may have been cut at a comma.
+bool rows_end_in_separator(std::string_view text, const Header& header) {
+  const std::string_view top = text.substr(0, 2 * max_bytes_before_header);
+  std::set<bool> seen;
+  std::ignore = read_csv(top, header.separator, [&](const CsvRow& row) {
+    const bool is_whole = row.has_line_end || top.size() == text.size();
+    if (row.number > header.row.number && row.cells != header.row.cells && is_whole)
+      seen.insert(row.cells.size() == header.row.cells.size() + 1 && row.cells.back().empty());
+  });
+  return seen == std::set{true};
+}
+
+Expected<std::vector<ColumnMarks>> columns_to_check(const Header& header, const PayrollLayout& layout) {
+  std::set<std::size_t> others;
+  for (const auto& [field, column] : header.columns) others.insert(column);
+  const std::vector<std::string>& headings = header.row.cells;
+  for (const std::string& unchecked : layout.unchecked_columns) {
+    bool is_found = false;
+    for (std::size_t column = 0; column < headings.size(); ++column) {
+      if (simplified(name_of_column(header, column)) != simplified(unchecked)) continue;
+      others.insert(column);
+      is_found = true;
+    }
+    if (!is_found) return failure("row {} has no heading {}", header.row.number, in_quotes(unchecked));
+  }
+  std::vector<ColumnMarks> checked;
+  for (std::size_t column = 0; column < headings.size(); ++column) {
+    if (!others.contains(column)) checked.emplace_back(column, headings[column]);
+  }
+  return checked;
+}
+
+Expected<> check_marks(const Header& header, const CsvRow& row, std::vector<ColumnMarks>& columns) {
+  Expected<> outcome;
+  for (ColumnMarks& marks : columns) {
+    if (marks.column() >= row.cells.size()) break;
+    const std::string& cell = row.cells[marks.column()];
+    if (const auto why = marks.take(row.number, cell)) {
+      outcome = failure("{} {}: remove the row, or if that is not what it means, give --ignore-column {}",
+                        in_quotes(cell), *why, in_quotes(name_of_column(header, marks.column())));
+    }
+  }
+  return outcome;
+}
+
+// The one that the file's rows are in, if it says. The ledger has one currency, and converts nothing.
+Expected<std::string> currency_of(const Header& header, const std::vector<ColumnMarks>& columns,
+                                  const PayrollLayout& layout) {
+  std::string only = capitals_of(layout.currency);
+  std::string source = "--currency is";
+  if (!only.empty()) KEELHOLD_TRY(check_format_fits(layout.amounts, only));
+  for (const ColumnMarks& marks : columns) {
+    const std::string advice = fmt::format("If that column is not about the amounts, give --ignore-column {}",
+                                           in_quotes(name_of_column(header, marks.column())));
+    for (const auto& [currency, row] : marks.currencies()) {
+      if (!only.empty() && currency != only) {
+        return failure("row {} is in {}, but {} {}, and the ledger has one currency. {}", row,
+                       in_quotes(currency), source, in_quotes(only), advice);
+      }
+      if (only.empty()) source = fmt::format("row {} is in", row);
+      only = currency;
+    }
+    if (const auto fits = check_format_fits(layout.amounts, only); !fits)
+      return failure("{}. {}", fits.error().message, advice);
+  }
+  return only;
+}
+
 // In the file's format, or as 1,234.56 in any currency, which people type into a file of any format.
 bool is_amount_with_decimals(std::string_view text, const AmountFormat& format) {
   if (format.has_decimals(text) && format.parse(text)) return true;
@@ -131,11 +206,7 @@ class RowReader {
       return is_label_of_sum(text) && (text != cell(remittance) || text.find(' ') == std::string::npos ||
                                        simplified(text).starts_with("grandtotal"));
     };
-    if (const auto label = std::ranges::find_if(row_.cells, is_label); label != row_.cells.end()) {
-      return failure(
-          "{} may mark a sum of other rows: remove the row and use --expect-total, or reword that cell",
-          in_quotes(*label));
-    }
+    const auto label = std::ranges::find_if(row_.cells, is_label);
     MakeTransfer transfer{layout_.debit ? *layout_.debit : number<AccountId>(debit),
                           number<AccountId>(credit), read_amount(), read_reference()};
     if (!cell(credit_member).empty()) transfer.details.credit_member = number<MemberId>(credit_member);
@@ -146,6 +217,16 @@ class RowReader {
       refuse(remittance,
              "must be at most 140 characters of UTF-8: if the file is not, give --encoding, such as "
              "windows-1252");
+    for (const Field field : {reference, remittance}) {
+      if (is_void_mark(cell(field)))
+        refuse(field, "marks the row as void: remove the row, or reword that cell");
+    }
+    if (label != row_.cells.end() && (!problems_.empty() || !layout_.has_control_total)) {
+      problems_.push_back(fmt::format(
+          "{} may mark a sum of other rows: if it does, remove the row, and if it is a payment, count it in "
+          "--expect-count or --expect-total",
+          in_quotes(*label)));
+    }
     if (problems_.empty()) return transfer;
     return failure("{}", fmt::join(problems_, "; "));
   }
@@ -225,15 +306,17 @@ class RowReader {
 
   template <class Number>
   Number number(Field field) {
-    const auto value = parse_whole_number(identifier(field));
+    const auto value = parse_canonical_number(identifier(field));
     if (value && std::in_range<Number>(*value)) return static_cast<Number>(*value);
-    if (!is_rounded_number(cell(field)))
+    if (!value && parse_whole_number(cell(field)))
+      refuse(field, "has a leading zero, so it is another system's number, and not this ledger's");
+    else if (!is_rounded_number(cell(field)))
       refuse(field, field == credit_member ? "is not a member's number" : "is not an account's number");
     return 0;
   }
 
   Amount read_amount() {
-    const auto value = layout_.amounts.parse(cell(amount));
+    const auto value = layout_.amounts.parse_allowing_zero(cell(amount));
     if (!value) refuse(amount, value.error().message);
     return value.value_or(0);
   }
@@ -253,9 +336,17 @@ class RowReader {
 }  // namespace
 
 Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& layout) {
-  const auto header = find_header(text, layout);
+  if (std::cmp_greater(std::max(std::ranges::count(text, '\n'), std::ranges::count(text, '\r')),
+                       max_payroll_lines))
+    return failure("the file has more than {} lines: split it into payrolls with names of their own",
+                   max_payroll_lines);
+  auto header = find_header(text, layout);
   KEELHOLD_TRY(header);
   KEELHOLD_TRY(check_header(*header, layout));
+  const std::vector<std::string> headings = header->row.cells;
+  if (rows_end_in_separator(text, *header)) header->row.cells.emplace_back();
+  auto checked = columns_to_check(*header, layout);
+  KEELHOLD_TRY(checked);
   PayrollFile file{header->row.number};
   std::vector<std::string> unused = header->row.cells;
   for (const auto& [field, column] : header->columns) unused[column].clear();
@@ -267,7 +358,7 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
   bool has_spare_cell = header->row.cells.back().empty();
   std::set<std::size_t> unheaded;
   const auto add = [&](const CsvRow& row) {
-    const bool is_header = row.cells == header->row.cells;
+    const bool is_header = row.cells == headings;
     RowReader reader(*header, layout, row);
     if (const auto text = reader.further_rows(!is_header && row.number > file.header_row)) {
       return file.bad_rows.push_back(
@@ -286,7 +377,13 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
       transfer = failure("account {} would pay itself", transfer->debit);
     if (!transfer) return file.bad_rows.push_back({row.number, std::move(transfer.error().message)});
     has_spare_cell = has_spare_cell || row.cells.size() < header->row.cells.size();
-    if (auto split = reader.split_amount()) split_amounts.push_back(std::move(*split));
+    if (auto split = reader.split_amount()) {
+      split->has_decimals = split->has_decimals || transfer->amount == 0;
+      split_amounts.push_back(std::move(*split));
+    }
+    if (transfer->amount == 0) return file.zero_rows.push_back(row.number);
+    if (const auto allowed = check_marks(*header, row, *checked); !allowed)
+      return file.bad_rows.push_back({row.number, allowed.error().message});
     for (std::size_t column = 0; column < row.cells.size(); ++column) {
       if (header->row.cells[column].empty() && !row.cells[column].empty()) unheaded.insert(column);
     }
@@ -294,8 +391,10 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
     file.rows.push_back({row.number, std::move(*transfer)});
   };
   KEELHOLD_TRY(read_csv(text, header->separator, add));
-  for (const std::size_t column : unheaded)
-    file.ignored_columns.push_back(fmt::format("column {}", column + 1));
+  auto currency = currency_of(*header, *checked, layout);
+  KEELHOLD_TRY(currency);
+  file.currency = std::move(*currency);
+  for (const std::size_t column : unheaded) file.ignored_columns.push_back(name_of_column(*header, column));
   for (const auto& [number, joined, has_decimals] : split_amounts) {
     // The cuts themselves may have filled every short row. Then only the next cell's decimals give one away.
     if (!has_spare_cell && !has_decimals) continue;

@@ -28,6 +28,7 @@ def test_no_part_of_a_request_is_ignored(cluster, new_gateway):
         (gateway.send("GET", "/v1/accounts/0/balance", '{"at": "0"}'), "bad-field", "body"),
         (pay(Keelhold_Dry_Run="true"), "bad-header", "keelhold-dry-run"),
         (pay(If_Match='"17"'), "bad-header", "if-match"),
+        (pay(If_None_Match="*"), "bad-header", "if-none-match"),
         (pay(X_HTTP_Method_Override="GET"), "bad-header", "override"),
         (pay(Keelhold_Gateway=""), "wrong-gateway", "an earlier attempt may have paid"),
         (pay(body=gzip.compress(json.dumps(good).encode()), Content_Encoding="gzip"), "wrong-media-type", "uncompressed"),

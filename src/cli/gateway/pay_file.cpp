@@ -1,18 +1,16 @@
-#include <iconv.h>
-
-#include "base/text.hpp"
 #include "cli/gateway/payroll_report.hpp"
 #include "cli/gateway/payroll_run.hpp"
 #include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
 #include "os/clock.hpp"
 #include "os/cluster_files.hpp"
+#include "payroll/row_marks.hpp"
+#include "payroll/saved_file.hpp"
 #include "payroll/sum_rows.hpp"
 
 namespace keelhold::cli {
 namespace {
 
-// All rows are held in memory.
 constexpr std::size_t max_file_bytes = 256 * mib;
 constexpr std::size_t reads_per_command = 1000;
 
@@ -24,30 +22,22 @@ struct PayFileOptions : GatewayOptions {
   std::optional<u64> expected_sum;
   std::optional<AccountId> debit;
   std::vector<std::string> columns;
+  std::vector<std::string> unchecked_columns;
+  std::string currency;
   std::string amount_format;
   std::string encoding;
   std::optional<BookId> book;
   std::filesystem::path report;
 };
 
-Expected<Bytes> to_utf8(Bytes bytes, const std::string& encoding) {
-  const iconv_t converter = ::iconv_open("UTF-8", encoding.c_str());
-  if (std::bit_cast<std::intptr_t>(converter) == -1)
-    return failure("--encoding: {} is unknown; `iconv --list` has the names", encoding);
-  Bytes converted(4 * bytes.size());
-  auto* from = reinterpret_cast<char*>(bytes.data());
-  auto* to = reinterpret_cast<char*>(converted.data());
-  std::size_t left = bytes.size();
-  std::size_t room = converted.size();
-  ::iconv(converter, &from, &left, &to, &room);
-  ::iconv_close(converter);
-  if (left > 0) return failure("the file is not {} text, from byte {} on", encoding, bytes.size() - left);
-  converted.resize(converted.size() - room);
-  return converted;
-}
-
 Expected<PayrollLayout> layout_of(const PayFileOptions& options) {
-  PayrollLayout layout{.debit = options.debit};
+  PayrollLayout layout{.debit = options.debit,
+                       .currency = options.currency,
+                       .unchecked_columns = options.unchecked_columns,
+                       .has_control_total = options.expected_count || options.expected_sum};
+  if (!options.currency.empty() &&
+      (options.currency.size() != 3 || capitals_of(options.currency).size() != 3))
+    return failure("--currency takes a code of three letters, such as USD");
   for (const std::string& column : options.columns) {
     const std::size_t sign = column.find('=');
     if (sign == std::string::npos || sign + 1 == column.size() ||
@@ -65,21 +55,7 @@ Expected<PayrollLayout> layout_of(const PayFileOptions& options) {
   return layout;
 }
 
-Expected<PayrollFile> load(const PayFileOptions& options) {
-  const auto layout = layout_of(options);
-  KEELHOLD_TRY(layout);
-  auto bytes = load_file(options.file, max_file_bytes);
-  if (bytes && !bytes->empty() && !options.encoding.empty())
-    bytes = to_utf8(std::move(*bytes), options.encoding);
-  KEELHOLD_TRY(bytes);
-  const auto text = as_text(*bytes);
-  if (!text)
-    return failure("{} is not UTF-8 text: save it as CSV, or give --encoding utf-16", options.file.string());
-  return read_payroll(*text, *layout);
-}
-
 Expected<> check(const PayFileOptions& options, const PayrollFile& file, const ControlTotal& total) {
-  if (!file.bad_rows.empty()) return failure("nothing was sent, since {} rows are bad", file.bad_rows.size());
   if (file.rows.empty()) return failure("the file has no payment below its header");
   if (options.expected_count && *options.expected_count != total.count)
     return failure("nothing was sent, since the file has {} payments, not {}", total.count,
@@ -95,6 +71,29 @@ Expected<> check(const PayFileOptions& options, const PayrollFile& file, const C
         row->number, row->sign);
   }
   return {};
+}
+
+Expected<std::string> load_text_of(const PayFileOptions& options) {
+  const auto bytes = load_file(options.file, max_file_bytes);
+  KEELHOLD_TRY(bytes);
+  return text_of_saved_file(*bytes, options.encoding);
+}
+
+Expected<PayrollFile> load(const PayFileOptions& options, Output& output) {
+  const auto layout = layout_of(options);
+  KEELHOLD_TRY(layout);
+  const auto text = load_text_of(options);
+  KEELHOLD_TRY(text);
+  auto file = read_payroll(*text, *layout);
+  const ControlTotal total = file ? report_file(*file, output) : ControlTotal();
+  if (file && !file->bad_rows.empty())
+    file = failure("nothing was sent, since {} rows are bad", file->bad_rows.size());
+  // Such bytes do no harm in a column that is left out, so they are named only beside another fault.
+  if (!file && !is_utf8(*text))
+    return failure("{}. The file is not UTF-8: give --encoding, such as windows-1252", file.error().message);
+  KEELHOLD_TRY(file);
+  KEELHOLD_TRY(check(options, *file, total));
+  return file;
 }
 
 // Whether each paying account could pay its unpaid rows now. Nobody may read another member's accounts, so a
@@ -179,9 +178,8 @@ Expected<> run(const PayFileOptions& options, Output& output) {
     return failure("--report would overwrite the payroll");
   if (const auto old = symlink_status(options.report, missing); is_symlink(old) || is_other(old))
     return failure("--report would replace a link, a pipe or a device: name a plain file");
-  auto file = load(options);
+  auto file = load(options, output);
   KEELHOLD_TRY(file);
-  KEELHOLD_TRY(check(options, *file, report_file(*file, output)));
   Payroll payroll(std::move(file->rows));
   return settle(options, name, payroll, output);
 }
@@ -211,10 +209,18 @@ Action pay_file_command(CLI::App& command) {
       .add_option("--column", options->columns,
                   "A column with another heading, as in 'amount=Net pay'. May be repeated")
       ->allow_extra_args(false);
+  command
+      .add_option("--ignore-column", options->unchecked_columns,
+                  "A further column that seems to name a currency, or to mark rows as debits or void, and "
+                  "does not. May be repeated")
+      ->allow_extra_args(false);
+  command.add_option("--currency", options->currency,
+                     "The ledger's, such as USD. Pay nothing if the file names another");
   command.add_option("--amount-format", options->amount_format,
                      "1234 as the file writes it, with the currency's decimals: 1,234.56 or 1.234,56 "
                      "(default: digits alone, in minor units)");
-  command.add_option("--encoding", options->encoding, "Such as windows-1252 or utf-16 (default: UTF-8)");
+  command.add_option("--encoding", options->encoding,
+                     "Such as windows-1252 or utf-16 (default: UTF-8, or what a byte order mark says)");
   command.add_option("--report", options->report,
                      "Write each row's status, id and position to this CSV file");
   options->add_to(command);

@@ -38,6 +38,13 @@ ControlTotal report_file(const PayrollFile& file, Output& output) {
   output.json["ignored_columns"] = file.ignored_columns;
   if (!file.ignored_columns.empty())
     output.say("These columns are left out: {:?}.", fmt::join(file.ignored_columns, ", "));
+  if (!file.currency.empty()) {
+    output.json["currency"] = file.currency;
+    output.say("The amounts are in {:?}, which must be the ledger's currency.", file.currency);
+  }
+  output.json["zero_rows"] = file.zero_rows;
+  if (!file.zero_rows.empty())
+    output.say("These rows have an amount of 0, and are left out: {}.", fmt::join(file.zero_rows, ", "));
   Json& listed = output.json["bad_rows"] = Json::array();
   for (const BadRow& row : file.bad_rows) {
     if (output.as_json) listed.push_back({{"row", row.number}, {"problem", row.problem}});

@@ -31,6 +31,10 @@ TEST(AmountFormat, ReadsOnlyWhatItsExampleShows) {
            {"1,234.56", "1234", "=123400."},
            {"1,234.56", "0.07", "=7."},
            {"1,234.56", "1.234", "more than 2 decimals"},
+           {"1,234.56", "3.100", "more than 2 decimals"},
+           {"1,234.56", "3100.0010", "more than 2 decimals"},
+           {"1,234.56", "3100.5000", "=310050."},
+           {"1,234.56", "3100.500", "=310050."},
            {"1,234.56", "12,34", "not written like"},
            {"1,234.56", "0,234", "not written like"},
            {"1,234.56", ",234", "not written like"},
@@ -56,7 +60,7 @@ TEST(PayrollFile, IsTheSameHoweverItWasSaved) {
   for (const char* text : {
            "debit,credit,amount,remittance\n0,1,5,\"a;b, \"\"c\"\"\"\n0,2,6,\n",
            "sep=;\r\nMay, 2027;;\r\n\r\nName;Remittance;AMOUNT; Credit ;Debit\r\n"
-           "\"A\r\nB\";\"a;b, \"\"c\"\"\";5;001;0\r\n;;;;\r\nC;; 6 ;\"2\";0",
+           "\"A\r\nB\";\"a;b, \"\"c\"\"\";005;1;0\r\n;;;;\r\nC;; 6 ;\"2\";0",
            "debit\tcredit\t\tamount\tremittance\r0\t1\t\t5\t\"a;b, \"\"c\"\"\"\r"
            "debit\tcredit\t\tamount\tremittance\r0\t2\t\t6\r",
        }) {

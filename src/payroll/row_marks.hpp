@@ -1,0 +1,44 @@
+#pragma once
+
+// What the columns that are left out may say against paying a row as it stands: that it is in another
+// currency, a debit, or void.
+
+#include <map>
+#include <optional>
+
+#include "payroll/amount_format.hpp"
+#include "payroll/csv_rows.hpp"
+
+namespace keelhold {
+
+// Such as "VOID" or "Cancelled".
+bool is_void_mark(std::string_view cell);
+
+// Watches one such column.
+class ColumnMarks {
+ public:
+  ColumnMarks(std::size_t column, std::string_view heading);
+
+  std::size_t column() const { return column_; }
+  // Takes in a row's cell. Says why the row must not be paid, as the rest of a sentence that begins with it.
+  std::optional<std::string_view> take(std::size_t row, std::string_view cell);
+  // The first row of each currency, if this is a column of currencies. It has at most three.
+  std::map<std::string, std::size_t> currencies() const;
+
+ private:
+  std::size_t column_;
+  bool is_of_currencies_ = false;
+  bool is_of_directions_ = false;
+  bool is_of_titles_ = false;
+  bool is_of_void_flags_ = false;
+  bool has_other_texts_ = false;  // than currencies
+  std::map<std::string, std::size_t> currencies_;
+};
+
+// Fails if amounts in that currency cannot be written as `format` says.
+Expected<> check_format_fits(const AmountFormat& format, const std::string& currency);
+
+// In capitals, without anything but ASCII letters: "Dr/Cr" is "DRCR".
+std::string capitals_of(std::string_view text);
+
+}  // namespace keelhold
