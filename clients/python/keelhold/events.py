@@ -9,7 +9,7 @@ from .readings import AccountState, Movement, WindowTotals
 
 @dataclass(frozen=True, kw_only=True)
 class Event:
-    """It has `gateway` (the book) and `id` if your own member made the call."""
+    """It has `gateway` (the book), `id` and `signer` (the gateway whose key signed it) if your own member made the call."""
     sequence: int
     position: int
     time: datetime
@@ -17,6 +17,7 @@ class Event:
     status: str
     gateway: int | None = None
     id: int | None = None
+    signer: int | None = None
 
     def balance_changes(self, member: int) -> dict[int, int]:
         """By how much this changed the balance of each of the member's accounts."""

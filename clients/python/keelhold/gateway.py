@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
+from .echoes import check_reading, check_verdict
 from .events import Event, EventPage
 from .forms import Json, digits, event_from, outcome_from, page_from, payment_json, structure
 from .outcomes import AlreadyDecided, Declined, Discarded, Hold, Opened, Outcome, Payment, Pending, Settled, StateChanged, Unknown, Voided
@@ -18,10 +19,12 @@ NoSuccess = Declined | Discarded | Unknown
 LINES_PER_PAGE = 200
 EVENTS_PER_PAGE = 1000
 FOLLOW_WAIT = 20
+# After a poll has failed, a follower's wait is halved. It then takes 70 polls to double again.
+FOLLOW_WAIT_GROWTH = 1.01
 
 
 class Gateway:
-    """One member's gateways. Threads may share it.
+    """One member's gateways. Threads may share it, and so may processes that are forked from its own.
 
     Each call with a `key` executes at most once for that key. Make it with new_key(), and store it with the order before calling.
     After Unknown or a crash, call again with it. Such a call raises only if it is sure to have done nothing, which says nothing about an
@@ -75,32 +78,35 @@ class Gateway:
         transfers = [payment_json(payment) for payment in payments]
         body = {"transfers": transfers, "atomic": atomic}
         attempts = self._post("/v1/batches", key, body,
-                              lambda json: [parse(one) for one, _ in zip(json["transfers"], transfers, strict=True)])
+                              lambda json: [parse(check_verdict(*pair)) for pair in zip(json["transfers"], transfers, strict=True)])
         return [_outcome_of(attempts, attempts.answer[index] if attempts.answer else None) for index in range(len(transfers))]
 
     def capture(self, key: str, hold: int, amount: int | None = None) -> Settled | NoSuccess:
         """Pays all or part of the hold at that position, and frees the rest. Either party may, once."""
-        return self._call(f"/v1/entries/{digits(hold)}/capture", key, {} if amount is None else {"amount": digits(amount)}, Settled)
+        body = {} if amount is None else {"amount": digits(amount)}
+        return self._call(f"/v1/entries/{digits(hold)}/capture", key, body, Settled, hold=digits(hold))
 
     def void_hold(self, key: str, hold: int) -> Voided | NoSuccess:
         """Frees the hold at that position. Only the payee may."""
-        return self._call(f"/v1/entries/{digits(hold)}/void", key, {}, Voided)
+        return self._call(f"/v1/entries/{digits(hold)}/void", key, {}, Voided, hold=digits(hold))
 
     def return_payment(self, key: str, original: int, amount: int, code: str, *, reference: str | None = None,
                        remittance: str | None = None) -> Settled | NoSuccess:
         """Pays back all or part of the transfer or capture that you received at that position. `code` is such as "AC04"."""
         body = {"amount": digits(amount), "code": code, "reference": reference, "remittance": remittance}
-        return self._call(f"/v1/entries/{digits(original)}/returns", key, body, Settled)
+        return self._call(f"/v1/entries/{digits(original)}/returns", key, body, Settled, original=digits(original))
 
     def open_accounts(self, key: str, count: int = 1, *, reference: str | None = None) -> Opened | NoSuccess:
         return self._call("/v1/accounts", key, {"count": digits(count), "reference": reference}, Opened)
 
     def set_account_state(self, key: str, account: int, state: AccountState) -> StateChanged | NoSuccess:
-        return self._call(f"/v1/accounts/{digits(account)}/state", key, {"state": state}, StateChanged)
+        return self._call(f"/v1/accounts/{digits(account)}/state", key, {"state": state}, StateChanged, account=digits(account))
 
     def cancel(self, key: str) -> Discarded | AlreadyDecided | Unknown:
         """Gives up a call whose outcome is unknown."""
         def parse(json: Json) -> Discarded | Unknown:
+            if json["status"] not in ("unknown", "discarded"):
+                raise ValueError("that is no outcome of a cancellation")
             return structure(json, Unknown) if json["status"] == "unknown" else structure(json, Discarded)
 
         attempts = self._post("/v1/cancellations", key, {}, parse)
@@ -118,7 +124,7 @@ class Gateway:
 
     def entry(self, position: int) -> Event:
         """The event at that position, if it names your member."""
-        return self._read(f"/v1/entries/{digits(position)}", event_from)
+        return self._read(f"/v1/entries/{digits(position)}", lambda json: event_from(check_reading(json, {"position": digits(position)})))
 
     def entry_receipt(self, position: int) -> str:
         """A fresh proof of that event, for either party. It shows nobody's ids, so it is safe to hand on."""
@@ -126,21 +132,24 @@ class Gateway:
 
     def events(self, after: str | int = "0", *, limit: int = 100, wait: int = 0) -> EventPage:
         """One page of your member's feed, oldest first. It waits up to `wait` seconds for an event."""
-        return self._read("/v1/events?" + urlencode({"after": after, "limit": limit, "wait": wait}), page_from, wait)
+        return self._read(_events_path(after, limit), page_from, wait)
 
     def follow(self, after: str | int = "0") -> Iterator[EventPage]:
         """Every page of the feed after that cursor, without end.
 
         Store a page's `next_after` in the transaction that posts its events, and start from it again after a crash or an error.
         """
+        wait: float = FOLLOW_WAIT
         while True:
-            page = self.events(after, limit=EVENTS_PER_PAGE, wait=FOLLOW_WAIT)
+            attempts = self._transport.insist(_events_path(after, EVENTS_PER_PAGE), page_from, wait=int(wait))
+            page = self._answer_of(attempts)
+            wait = max(wait / 2, 1) if attempts.count > 1 else min(wait * FOLLOW_WAIT_GROWTH, FOLLOW_WAIT)
             if page.events:
                 yield page
             after = page.next_after
 
     def balance(self, account: int) -> Balance:
-        return self._read_as(f"/v1/accounts/{digits(account)}/balance", Balance)
+        return self._read_as(f"/v1/accounts/{digits(account)}/balance", Balance, account=digits(account))
 
     def statement(self, account: int) -> Iterator[StatementLine]:
         """The account's settled payments, newest first, fetched as they are needed."""
@@ -156,23 +165,25 @@ class Gateway:
         return self._read_as("/v1/member", Member)
 
     def window(self, number: int) -> Window:
-        return self._read_as(f"/v1/windows/{digits(number)}", Window)
+        return self._read_as(f"/v1/windows/{digits(number)}", Window, window=digits(number))
 
     def health(self) -> Health:
         """Returns once one of the gateways can pay."""
         return self._read_as("/v1/health", Health)
 
-    def _read_as(self, path: str, kind: type[T]) -> T:
-        return self._read(path, lambda json: structure(json, kind))
+    def _read_as(self, path: str, kind: type[T], **asked: str) -> T:
+        return self._read(path, lambda json: structure(check_reading(json, asked), kind))
 
     def _read(self, path: str, parse: Callable[[Any], T], wait: int = 0) -> T:
-        attempts = self._transport.insist(path, parse, wait=wait)
+        return self._answer_of(self._transport.insist(path, parse, wait=wait))
+
+    def _answer_of(self, attempts: Attempts[T]) -> T:
         if attempts.answer is None:
             raise attempts.refusal or UnavailableError(f"No answer from {' or '.join(self._transport.urls)}: {attempts.trouble}")
         return attempts.answer
 
-    def _call(self, path: str, key: str, body: Json, success: type[T]) -> T | NoSuccess:
-        attempts = self._post(path, key, body, lambda json: _expect(json, success))
+    def _call(self, path: str, key: str, body: Json, success: type[T], **in_path: str) -> T | NoSuccess:
+        attempts = self._post(path, key, body, lambda json: _expect(check_verdict(json, body | in_path), success))
         return _outcome_of(attempts, attempts.answer)
 
     def _post(self, path: str, key: str, body: Json, parse: Callable[[Any], T]) -> Attempts[T]:
@@ -185,6 +196,10 @@ class Gateway:
         if refusal and attempts.count == 1 and (refusal.status == 422 or (refusal.status == 404 and path.endswith("/returns"))):
             raise refusal
         return attempts
+
+
+def _events_path(after: str | int, limit: int) -> str:
+    return "/v1/events?" + urlencode({"after": after, "limit": limit})
 
 
 def _outcome_of(attempts: Attempts[Any], told: T | None) -> T | Unknown:

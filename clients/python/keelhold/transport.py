@@ -3,13 +3,15 @@
 import json
 import math
 import random
+import secrets
 import ssl
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from http.client import HTTPException, HTTPResponse
 from typing import Any, Generic, TypeVar
 
-import httpx
+from .connections import Connections
 
 T = TypeVar("T")
 
@@ -51,7 +53,8 @@ class Attempts(Generic[T]):
 class Transport:
     def __init__(self, urls: Sequence[str], headers: Mapping[str, str], patience: float, attempt_timeout: float | None,
                  tls: ssl.SSLContext | None) -> None:
-        self.urls = [_base_of(url) for url in urls]
+        self._gateways = [Connections(url, tls) for url in urls]
+        self.urls = [gateway.url for gateway in self._gateways]
         if not urls:
             raise ValueError("Give the URL of at least one gateway.")
         if attempt_timeout is None:
@@ -61,33 +64,36 @@ class Transport:
         self._patience = patience
         self._attempt_timeout = attempt_timeout
         self._current = 0
-        # A proxy that the environment names for the web must not get the token.
-        self._http = httpx.Client(headers=dict(headers), verify=tls or ssl.create_default_context(), trust_env=False)
+        self._headers = headers
 
     def close(self) -> None:
-        self._http.close()
+        for gateway in self._gateways:
+            gateway.close()
 
-    def insist(self, path: str, parse: Callable[[Any], T], *, key: str | None = None, body: object = None, wait: float = 0) -> Attempts[T]:
-        """Repeats a request until it gets a 200 or is refused, or patience ends. With a key it is a POST."""
-        method, headers = ("GET", {}) if key is None else ("POST", {"Idempotency-Key": key})
+    def insist(self, path: str, parse: Callable[[Any], T], *, key: str | None = None, body: object = None, wait: int = 0) -> Attempts[T]:
+        """Repeats a request until it gets a 200 or is refused, or patience ends. With a key it is a POST.
+
+        Only the first attempt asks the gateway to `wait`, since a proxy may have cut it off for that.
+        """
+        headers = {} if key is None else {"Idempotency-Key": key, "Content-Type": "application/json"}
+        content = None if key is None else json.dumps(body).encode()
         deadline = time.monotonic() + self._patience + wait
         attempts: Attempts[T] = Attempts()
         pause, turn = FIRST_PAUSE, self._current
         while True:
             attempts.count += 1
             timeout = max(min(deadline - time.monotonic(), self._attempt_timeout + wait, MAX_TIMEOUT), 0.001)
-            request = self._http.build_request(method, self.urls[turn] + path, headers=headers, json=body, timeout=timeout)
+            target, wait = f"{path}&wait={wait}" if wait else path, 0
             try:
-                response = self._http.send(request)
-                attempts.answer = _answer_in(response, parse)
-                if response.status_code == 200:
+                status, attempts.answer = _exchange(self._gateways[turn], target, {**self._headers, **headers}, content, timeout, parse)
+                if status == 200:
                     return attempts
             except ProblemError as error:
                 attempts.trouble = str(error)
                 if error.status < 500:
                     attempts.refusal = error
                     return attempts
-            except (httpx.RequestError, OSError) as error:
+            except (HTTPException, OSError) as error:
                 attempts.trouble = f"{type(error).__name__}: {error}"
             if time.monotonic() + pause >= deadline:
                 return attempts
@@ -97,21 +103,32 @@ class Transport:
             self._current = turn = (turn + 1) % len(self.urls)
 
 
-def _base_of(url: str) -> str:
-    base = httpx.URL(url)
-    if base.scheme not in ("http", "https") or not base.host or base.query or base.fragment or base.userinfo:
-        raise ValueError("The gateway's URL must begin with http:// or https://, and have no query, fragment or user.")
-    return url.rstrip("/")
-
-
-def _answer_in(response: httpx.Response, parse: Callable[[Any], T]) -> T:
+def _exchange(gateway: Connections, path: str, headers: Mapping[str, str], content: bytes | None, timeout: float,
+              parse: Callable[[Any], T]) -> tuple[int, T]:
     """Raises a ProblemError only for the gateway's own word. What a proxy says tells nothing about a payment."""
-    media_type = response.headers.get("Content-Type", "").partition(";")[0].strip().lower()
-    foreign = httpx.DecodingError(f"HTTP {response.status_code}, and not from a gateway")
+    tag = secrets.token_hex(16)
+    with gateway.borrow(timeout) as connection:
+        connection.request("GET" if content is None else "POST", gateway.path + path, content, {**headers, "Request-Tag": tag})
+        with connection.getresponse() as response:
+            # A gateway of release 0.3.2 echoes none. Then only `parse` can tell.
+            if response.getheader("Request-Tag", tag) != tag:
+                raise HTTPException("the answer is to another request")
+            answer = _answer_in(response, parse)
+    if isinstance(answer, ProblemError):
+        raise answer
+    return response.status, answer
+
+
+def _answer_in(response: HTTPResponse, parse: Callable[[Any], T]) -> T | ProblemError:
+    media_type, content = response.headers.get_content_type(), response.read()
+    foreign = HTTPException(f"HTTP {response.status}, and no gateway's answer to this request")
     try:
-        if response.is_success:
-            return parse(json.loads(response.content) if media_type == "application/json" else response.text)
-        problem = ProblemError(json.loads(response.content))
-    except Exception as error:
+        if 200 <= response.status < 300:
+            return parse(json.loads(content) if media_type == "application/json" else content.decode())
+        problem = ProblemError(json.loads(content))
+    # Not every exception, since one may be a signal handler's.
+    except (ValueError, LookupError, TypeError, AttributeError, ArithmeticError, RecursionError, ExceptionGroup) as error:
         raise foreign from error
-    raise problem if media_type == "application/problem+json" and problem.problem["type"].startswith(PROBLEM_PREFIX) else foreign
+    if media_type == "application/problem+json" and problem.problem["type"].startswith(PROBLEM_PREFIX):
+        return problem
+    raise foreign

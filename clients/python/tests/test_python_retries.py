@@ -16,12 +16,19 @@ import pytest
 from keelhold import Gateway, Hold, OtherEvent, Payment, ProblemError, UnavailableError, new_key
 
 SHARED = json.loads((Path(__file__).parents[2] / "retry-cases.json").read_text())
-ANSWERS = SHARED["answers"]
+
+
+def answers_to(call):
+    echoed = SHARED["echoed"].get(call, {})
+    return {name: one | {"body": echoed | one["body"]} if "echoes" in one else one for name, one in SHARED["answers"].items()}
+
+
+ANSWERS = answers_to("transfer")
 PAYMENT = Payment(0, 1, 2**62 + 1)
 CALLS = {
     "transfer": lambda gateway: [gateway.transfer("rent", PAYMENT)],
     "batch": lambda gateway: gateway.batch("rent", [PAYMENT, PAYMENT]),
-    "hold": lambda gateway: [gateway.hold("rent", Hold(0, 1, 5, timeout=60))],
+    "hold": lambda gateway: [gateway.hold("rent", Hold(0, 1, PAYMENT.amount, timeout=60))],
     "capture": lambda gateway: [gateway.capture("rent", 3)],
     "void": lambda gateway: [gateway.void_hold("rent", 3)],
     "return": lambda gateway: [gateway.return_payment("rent", 3, 5, "AC04")],
@@ -47,6 +54,8 @@ def serving(*script):
             if "fault" not in answer:
                 self.send_response(answer["status"])
                 self.send_header("Content-Type", answer["type"])
+                if "tag" in answer:
+                    self.send_header("Request-Tag", answer["tag"])
                 self.end_headers()
                 self.wfile.write(answer.get("text", json.dumps(answer.get("body"))).encode())
 
@@ -65,7 +74,8 @@ def serving(*script):
                                                 for case in SHARED["cases"] for call in case["calls"] for script in case["scripts"]])
 def test_shared_case(case, call, script):
     error = {"refused": ProblemError, "unavailable": UnavailableError}.get(case["outcome"])
-    with serving(*map(ANSWERS.get, script)) as (url, seen), Gateway(url, book=6, patience=case.get("patience_ms", 60_000) / 1000) as client:
+    answers = map(answers_to(call).get, script)
+    with serving(*answers) as (url, seen), Gateway(url, book=6, patience=case.get("patience_ms", 60_000) / 1000) as client:
         if error:
             pytest.raises(error, CALLS[call], client)
         else:
@@ -126,6 +136,19 @@ def test_a_follower_goes_on_from_each_cursor_and_yields_no_empty_page():
         [limits], [later] = (one.events for one in islice(Gateway(url).follow(), 2))
     assert limits.changes == {"net_debit_cap": None} and isinstance(later, OtherEvent) and later.sequence == 2
     assert [path.split("&")[0] for _, _, path, _ in seen] == [f"/v1/events?after={one}" for one in ("0", "1-aa", "1-aa", "1-aa")]
+
+
+def test_a_follower_waits_less_once_a_poll_is_cut_off():
+    empty = {"status": 200, "type": "application/json", "body": {"events": [], "next_after": "0"}}
+    with serving(ANSWERS["a proxy's 408"], empty, empty, ANSWERS["403"]) as (url, seen):
+        pytest.raises(ProblemError, next, Gateway(url).follow())
+    assert [path.partition("&wait=")[2] for _, _, path, _ in seen] == ["20", "", "10", "10"]
+
+
+def test_a_reference_in_hexadecimal_digits_may_come_back_as_text():
+    answer = ANSWERS["settled"] | {"body": ANSWERS["settled"]["body"] | {"reference": "Jo"}}
+    with serving(answer) as (url, _), Gateway(url, patience=1) as gateway:
+        assert gateway.transfer("rent", Payment(0, 1, PAYMENT.amount, reference="4A6F" + "0" * 28)).status == "settled"
 
 
 def test_a_new_key_is_a_uuid7_with_the_present_time():

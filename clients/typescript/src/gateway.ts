@@ -1,5 +1,8 @@
 // A client of `keelhold gateway`, as ../openapi.yaml describes it.
 
+import { randomUUID } from "node:crypto";
+
+import { type Fields, isAbout } from "./echoes.js";
 import { checkOptions } from "./options.js";
 import type {
   AccountState, Balance, BatchOutcome, CaptureOutcome, Event, EventPage, Health, Hold, HoldOutcome, Id, Member, OpeningOutcome, Outcome,
@@ -41,6 +44,8 @@ const LINES_PER_PAGE = 200;
 // Longer than a gateway's default timeout, so that only one that hangs is given up.
 const ATTEMPT_MS = 15_000;
 const FOLLOW_WAIT_SECONDS = 20;
+// After a poll has failed, a follower's wait is halved. It then takes 70 polls to double again.
+const FOLLOW_WAIT_GROWTH = 1.01;
 const BIG_FIELDS = new Set([
   "id", "debit", "credit", "amount", "position", "account", "balance", "reserved", "available", "sequence", "timeout", "hold",
   "original", "count", "net_debit_cap", "max_accounts", "max_holds", "max_returns", "window", "sum", "net", "funded", "defunded", "debt",
@@ -51,8 +56,17 @@ const VERDICTS = new Set(["settled", "pending", "done", "declined", "discarded"]
 type Fits = (body: any) => boolean;
 
 const has = (field: string): Fits => (body) => body?.[field] !== undefined;
+const echoes = (field: string, value: unknown): Fits => (body) => String(body?.[field]) === String(value);
+const both = (one: Fits, other: Fits): Fits => (body) => one(body) && other(body);
 const isReceipt: Fits = (body) => typeof body === "string" && body.startsWith("keelhold-receipt");
 const isOutcome: Fits = (body) => has("id")(body) && (body.status === "unknown" || (VERDICTS.has(body.status) && has("position")(body)));
+const isCancellation: Fits = (body) => isOutcome(body) && ["unknown", "discarded"].includes(body.status);
+
+/** The fields are copied as they are sent, since the caller may change its object while the call waits. */
+function isOutcomeOf(fields: object): Fits {
+  const sent: Fields = JSON.parse(JSON.stringify(fields, toWire));
+  return (body) => isOutcome(body) && isAbout(body, sent);
+}
 
 export class Gateway {
   private readonly urls: string[];
@@ -85,26 +99,26 @@ export class Gateway {
 
   /** Pays all or part of the hold at that position, and frees the rest. Either party may, once. */
   capture(key: string, hold: bigint, part: { amount?: bigint } = {}, via?: Via): Promise<CaptureOutcome> {
-    return this.call(`${entryPath(hold)}/capture`, key, via, part);
+    return this.call(`${entryPath(hold)}/capture`, key, via, part, { hold });
   }
 
   /** Frees the hold at that position. Only the payee may. */
   voidHold(key: string, hold: bigint, via?: Via): Promise<VoidOutcome> {
-    return this.call(`${entryPath(hold)}/void`, key, via, {});
+    return this.call(`${entryPath(hold)}/void`, key, via, {}, { hold });
   }
 
   /** Pays back all or part of the transfer or capture that you received at that position. */
   returnPayment(key: string, original: bigint, back: Return, via?: Via): Promise<ReturnOutcome> {
-    return this.call(`${entryPath(original)}/returns`, key, via, back);
+    return this.call(`${entryPath(original)}/returns`, key, via, back, { original });
   }
 
   /** One by default, and up to 1,000. */
   openAccounts(key: string, opening: { count?: bigint; reference?: string } = {}, via?: Via): Promise<OpeningOutcome> {
-    return this.call("/v1/accounts", key, via, opening);
+    return this.call("/v1/accounts", key, via, opening, { count: opening?.count ?? 1n });
   }
 
   setAccountState(key: string, account: bigint, state: AccountState, via?: Via): Promise<StateOutcome> {
-    return this.call(`/v1/accounts/${encodeURIComponent(String(account))}/state`, key, via, { state });
+    return this.call(`/v1/accounts/${encodeURIComponent(String(account))}/state`, key, via, { state }, { account });
   }
 
   /** Up to 1,000 payments or holds. They execute in order, and each has its own outcome, unless they are `atomic`. */
@@ -112,7 +126,8 @@ export class Gateway {
     checkOptions(options, ["gateway", "atomic"]);
     const via = "gateway" in options ? { gateway: options.gateway } : {};
     const { length } = payments;
-    const fits: Fits = (body) => Array.isArray(body?.transfers) && body.transfers.length === length && body.transfers.every(isOutcome);
+    const each = payments.map((payment) => isOutcomeOf({ ...payment }));
+    const fits: Fits = (body) => body?.transfers?.length === length && each.every((isItsOutcome, index) => isItsOutcome(body.transfers[index]));
     const result = await this.pay("/v1/batches", key, via, { transfers: payments, atomic: options.atomic }, fits);
     return Array.from({ length }, (_, index) => outcomeOf(result, result.reply?.body.transfers[index]));
   }
@@ -122,7 +137,7 @@ export class Gateway {
    * After `already_decided`, repeat the original call to learn its verdict.
    */
   async cancel(key: string, via?: Via): Promise<Extract<Outcome, { detail: string }> | { status: "already_decided" }> {
-    const result = await this.pay("/v1/cancellations", key, via, {});
+    const result = await this.pay("/v1/cancellations", key, via, {}, isCancellation);
     if (result.refusal?.problem.type === "urn:keelhold:problem:already-decided") return { status: "already_decided" };
     return outcomeOf(result, result.reply?.body);
   }
@@ -139,7 +154,7 @@ export class Gateway {
 
   /** The event at that position, if it names your member. */
   entry(position: bigint): Promise<Event> {
-    return this.read(entryPath(position), has("sequence"));
+    return this.read(entryPath(position), both(has("sequence"), echoes("position", position)));
   }
 
   /** A fresh proof of that event, for either party. It shows nobody's ids, so it is safe to hand on. */
@@ -151,8 +166,7 @@ export class Gateway {
   async events(options: { after?: string | bigint; limit?: number; wait?: number } = {}): Promise<EventPage> {
     checkOptions(options, ["after", "limit", "wait"]);
     const { after = "0", limit = 100, wait = 0 } = options;
-    const path = `/v1/events?after=${encodeURIComponent(String(after))}&limit=${limit}&wait=${wait}`;
-    return this.read(path, has("next_after"), {}, 1000 * wait);
+    return this.read(eventsPath(after, limit), has("next_after"), {}, wait);
   }
 
   /**
@@ -160,15 +174,17 @@ export class Gateway {
    * events, and start from it again after a crash or an error.
    */
   async *follow(after: string | bigint = "0"): AsyncGenerator<EventPage, never> {
-    for (;;) {
-      const page: EventPage = await this.events({ after, limit: 1000, wait: FOLLOW_WAIT_SECONDS });
+    for (let wait = FOLLOW_WAIT_SECONDS; ; ) {
+      const result = await this.insist(eventsPath(after, 1000), has("next_after"), "GET", {}, undefined, Math.floor(wait));
+      const page: EventPage = this.answerOf(result);
+      wait = result.attempts > 1 ? Math.max(wait / 2, 1) : Math.min(wait * FOLLOW_WAIT_GROWTH, FOLLOW_WAIT_SECONDS);
       if (page.events.length > 0) yield page;
       after = page.next_after;
     }
   }
 
   balance(account: bigint): Promise<Balance> {
-    return this.read(`/v1/accounts/${encodeURIComponent(String(account))}/balance`, has("balance"));
+    return this.read(`/v1/accounts/${encodeURIComponent(String(account))}/balance`, both(has("balance"), echoes("account", account)));
   }
 
   /** The account's settled transfers, newest first, fetched as they are needed. */
@@ -187,7 +203,7 @@ export class Gateway {
   }
 
   window(number: bigint): Promise<SettlementWindow> {
-    return this.read(`/v1/windows/${encodeURIComponent(String(number))}`, has("net"));
+    return this.read(`/v1/windows/${encodeURIComponent(String(number))}`, both(has("net"), echoes("window", number)));
   }
 
   /** Returns once one of the gateways can pay. */
@@ -195,18 +211,21 @@ export class Gateway {
     return this.read("/v1/health", has("unsettled"));
   }
 
-  private async call(path: string, key: string, via: Via | undefined, body: unknown): Promise<any> {
-    const result = await this.pay(path, key, via, body);
+  private async call(path: string, key: string, via: Via | undefined, body: object, implied: Fields = {}): Promise<any> {
+    const result = await this.pay(path, key, via, body, isOutcomeOf({ ...body, ...implied }));
     return outcomeOf(result, result.reply?.body);
   }
 
-  private async read(path: string, fits: Fits, fields: Record<string, string> = {}, waitMs = 0): Promise<any> {
-    const { reply, refusal, trouble } = await this.insist(path, fits, "GET", fields, undefined, waitMs);
+  private async read(path: string, fits: Fits, fields: Record<string, string> = {}, wait = 0): Promise<any> {
+    return this.answerOf(await this.insist(path, fits, "GET", fields, undefined, wait));
+  }
+
+  private answerOf({ reply, refusal, trouble }: Attempts): any {
     if (reply) return reply.body;
     throw refusal ?? new Error(`No answer from ${this.urls.join(" or ")}: ${trouble}`);
   }
 
-  private async pay(path: string, key: string, via: Via | undefined, body: unknown, fits: Fits = isOutcome) {
+  private async pay(path: string, key: string, via: Via | undefined, body: unknown, fits: Fits) {
     // Headers would send anything else as its text, so that every payment without a key shared "undefined".
     if (typeof key !== "string" || !/^[!-~]{1,255}$/.test(key)) {
       throw new TypeError("The idempotency key must be a string of 1 to 255 ASCII characters without spaces.");
@@ -221,17 +240,22 @@ export class Gateway {
     return result;
   }
 
-  /** Repeats a request until it is answered for now or refused, or patience ends. `reply` is the last 2xx. */
-  private async insist(path: string, fits: Fits, method: string, fields: Record<string, string>, body?: string, waitMs = 0) {
+  /**
+   * Repeats a request until it is answered for now or refused, or patience ends. `reply` is the last 2xx.
+   * Only the first attempt asks the gateway to `wait` that many seconds, since a proxy may have cut it off for that.
+   */
+  private async insist(path: string, fits: Fits, method: string, fields: Record<string, string>, body?: string, wait = 0): Promise<Attempts> {
     const { token, patienceMs = 60_000, attemptMs = ATTEMPT_MS } = this.options;
     const headers = new Headers(token === undefined ? fields : { ...fields, Authorization: `Bearer ${token}` });
-    const deadline = performance.now() + patienceMs + waitMs;
+    const deadline = performance.now() + patienceMs + 1000 * wait;
     const result: Attempts = { attempts: 0, trouble: "" };
     for (let pauseMs = FIRST_PAUSE_MS, turn = this.current; ; this.current = turn = (turn + 1) % this.urls.length) {
       ++result.attempts;
-      const timeoutMs = Math.min(deadline - performance.now(), attemptMs + waitMs);
+      const timeoutMs = Math.min(deadline - performance.now(), attemptMs + 1000 * wait);
+      const url = new URL(this.urls[turn] + path + (wait === 0 ? "" : `&wait=${wait}`));
+      wait = 0;
       try {
-        result.reply = await exchange(new URL(this.urls[turn] + path), { method, headers, body }, timeoutMs, fits);
+        result.reply = await exchange(url, { method, headers, body }, timeoutMs, fits);
         if (result.reply.status === 200) return result;
       } catch (error) {
         result.trouble = String((error as Error).cause ?? error);
@@ -254,6 +278,10 @@ function outcomeOf({ refusal, trouble }: Attempts, told: any): any {
 function toWire(name: string, value: unknown): unknown {
   if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`${name} must be a whole number, not ${value}.`);
   return typeof value === "bigint" ? String(value) : value;
+}
+
+function eventsPath(after: string | bigint, limit: number): string {
+  return `/v1/events?after=${encodeURIComponent(String(after))}&limit=${limit}`;
 }
 
 function entryPath(position: bigint): string {
@@ -279,12 +307,16 @@ function gatewayHeader(via: Via = {}): Record<string, string> {
 }
 
 /** Throws a ProblemError only for the gateway's own word. What a proxy says tells nothing about a payment. */
-async function exchange(url: URL, request: RequestInit, timeoutMs: number, fits: Fits): Promise<Reply> {
+async function exchange(url: URL, request: RequestInit & { headers: Headers }, timeoutMs: number, fits: Fits): Promise<Reply> {
+  const tag = randomUUID();
+  request.headers.set("Request-Tag", tag);
   const abort = new AbortController();
   const timer = setTimeout(() => abort.abort(), Math.min(Math.max(timeoutMs, 1), LONGEST_TIMER_MS));
   const [response, text] = await fetch(url, { ...request, signal: abort.signal })
     .then(async (head) => [head, await head.text()] as const)
     .finally(() => clearTimeout(timer));
+  // A gateway of release 0.3.2 echoes none. Then only `fits` can tell.
+  if ((response.headers.get("Request-Tag") ?? tag) !== tag) throw new Error("the answer is to another request");
   const type = response.headers.get("Content-Type")?.split(";")[0]?.trim().toLowerCase();
   if (type === "application/problem+json") {
     const problem = JSON.parse(text);
@@ -294,7 +326,7 @@ async function exchange(url: URL, request: RequestInit, timeoutMs: number, fits:
     const body = type === "application/json" ? JSON.parse(text, revive) : text;
     if (fits(body)) return { status: response.status, body };
   }
-  throw new Error(`HTTP ${response.status}, and not from a gateway`);
+  throw new Error(`HTTP ${response.status}, and no gateway's answer to this request`);
 }
 
 function revive(name: string, value: any) {

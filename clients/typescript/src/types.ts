@@ -92,6 +92,8 @@ interface Journalled {
   /** The book and the id, if your own member made the call. */
   gateway?: number;
   id?: bigint;
+  /** In an event of such a call: the gateway whose key signed it. */
+  signer?: number;
 }
 
 export interface StatementLine extends Payment, Journalled {

@@ -13,7 +13,8 @@ const payment = { debit: 0n, credit: 1n, amount: 2n ** 62n + 1n };
 const answer = (status, type, body) => (response) =>
   response.writeHead(status, { "Content-Type": type, Connection: "close" }).end(JSON.stringify(body));
 const problem = (status) => answer(status, "application/problem+json", { type: "urn:keelhold:problem:x", status });
-const settled = answer(200, "application/json", { id: "7", status: "settled", position: "9", amount: String(payment.amount) });
+const verdict = { id: "7", status: "settled", position: "9", debit: "0", credit: "1", amount: String(payment.amount) };
+const settled = answer(200, "application/json", verdict);
 const unknown = answer(202, "application/json", { id: "7", status: "unknown" });
 const hangUp = (response) => response.destroy();
 
@@ -22,7 +23,7 @@ const pay = (gateway) => gateway.transfer("rent", payment, via);
 
 test("it retries the very same request until the outcome is final, and loses no digit", async () => {
   const [outcome, seen] = await against([hangUp, problem(503), answer(408, "text/html", ""), unknown, settled], pay);
-  assert.deepEqual(outcome, { id: 7n, status: "settled", position: 9n, amount: payment.amount });
+  assert.deepEqual(outcome, { id: 7n, status: "settled", position: 9n, ...payment });
   assert.deepEqual(seen, Array(5).fill('6 rent {"debit":"0","credit":"1","amount":"4611686018427387905"}'));
 });
 
@@ -53,7 +54,7 @@ test("the URL may have a path and end in a slash, and one that would be misread 
   const asked = [];
   globalThis.fetch = async (url) => {
     asked.push(String(url));
-    return new Response('{"balance":"0"}', { headers: { "Content-Type": "application/json" } });
+    return new Response('{"account":"7","balance":"0"}', { headers: { "Content-Type": "application/json" } });
   };
   for (const url of ["http://bank/pay/", new URL("http://bank")]) await new Gateway(url).balance(7n);
   globalThis.fetch = realFetch;
@@ -97,7 +98,7 @@ test("an option that would be passed over is refused, and nothing is sent", asyn
 });
 
 test("with no book named, none is sent, and a batch may be atomic", async () => {
-  const one = answer(200, "application/json", { transfers: [{ id: "7", status: "settled", position: "9" }] });
+  const one = answer(200, "application/json", { transfers: [{ id: "7", status: "settled", position: "9", amount: "1" }] });
   const [, seen] = await against([one], (gateway) => gateway.batch("fees", [{ amount: 1n }], { atomic: true }));
   assert.deepEqual(seen, ['undefined fees {"transfers":[{"amount":"1"}],"atomic":true}']);
 });
@@ -130,7 +131,7 @@ test("it goes past a dead and a silent gateway, and stays with the one that answ
   const serve = async ({ host }, signal) => {
     if (host === "silent") await once(signal, "abort");
     if (host !== "good") throw new Error("no answer");
-    return { id: "7", status: "settled", position: "9" };
+    return verdict;
   };
   const gateway = new Gateway(["http://dead", "http://silent", "http://good"], { attemptMs: 50 });
   const asked = await withFetch(serve, async () => {
@@ -144,7 +145,7 @@ test("by default a silent connection to the only gateway is given up, and the re
   globalThis.setTimeout = (action, ms) => realTimeout(action, ms === 15_000 ? 1 : ms);
   let attempts = 0;
   const serve = async (_, signal) => {
-    if (++attempts > 1) return { id: "7", status: "settled", position: "9" };
+    if (++attempts > 1) return verdict;
     await once(signal, "abort");
     throw new Error("no answer");
   };
@@ -164,4 +165,17 @@ test("a follower goes on from each cursor, and yields no empty page", async () =
   });
   assert.deepEqual(events, [{ sequence: 1n, net_debit_cap: null }, { sequence: 2n, net: -5n, paid: { count: 1n, sum: 5n } }]);
   assert.deepEqual(asked.map((url) => new URL(url).searchParams.get("after")), ["0", "1-aa", "1-aa"]);
+});
+
+test("a follower waits less once a poll is cut off", async () => {
+  const empty = { events: [], next_after: "0" };
+  const pages = [{}, empty, empty, { events: [{ sequence: "1" }], next_after: "1-aa" }];
+  const asked = await withFetch(() => pages.shift(), () => new Gateway("http://bank").follow().next());
+  assert.deepEqual(asked.map((url) => new URL(url).searchParams.get("wait")), ["20", null, "10", "10"]);
+});
+
+test("a verdict is compared with what was sent, in any form, whatever becomes of the caller's object", async () => {
+  const order = { ...payment, reference: "4A6F".padEnd(32, "0"), remittance: undefined };
+  const serve = () => ((order.amount = 1n), { ...verdict, reference: "Jo" });
+  await withFetch(serve, async () => assert.equal((await new Gateway("http://bank", { patienceMs: 1000 }).transfer("rent", order)).status, "settled"));
 });

@@ -8,7 +8,7 @@ import { ProblemError } from "keelhold";
 
 import { against } from "./server.js";
 
-const { answers, cases } = JSON.parse(readFileSync(new URL("../../retry-cases.json", import.meta.url)));
+const { answers, echoed, cases } = JSON.parse(readFileSync(new URL("../../retry-cases.json", import.meta.url)));
 
 const payment = { debit: 0n, credit: 1n, amount: 2n ** 62n + 1n };
 const via = { gateway: 6 };
@@ -25,8 +25,10 @@ const calls = {
   balance: (gateway) => gateway.balance(0n),
 };
 
-const play = (name) => (response) => {
-  const { fault, status, type, text, body } = answers[name];
+const play = (call) => (name) => (response) => {
+  const { fault, status, type, text, echoes, tag } = answers[name];
+  const body = { ...(echoes && echoed[call]), ...answers[name].body };
+  if (tag) response.setHeader("Request-Tag", tag);
   if (fault === "hang-up") response.destroy();
   if (!fault) response.writeHead(status, { "Content-Type": type, Connection: "close" }).end(text ?? JSON.stringify(body));
 };
@@ -40,7 +42,7 @@ function asOutcome(error) {
 for (const { rule, scripts, outcome, id, detail, patience_ms, ...one } of cases) {
   for (const [call, script] of one.calls.flatMap((call) => scripts.map((script) => [call, script]))) {
     test(`${rule}: ${call}, ${script}`, async () => {
-      const [told, seen] = await against(script.map(play), (gateway) => calls[call](gateway).catch(asOutcome), patience_ms);
+      const [told, seen] = await against(script.map(play(call)), (gateway) => calls[call](gateway).catch(asOutcome), patience_ms);
       const outcomes = [told].flat();
       assert.deepEqual(outcomes.map(({ status }) => status), Array(call === "batch" && outcome !== "refused" ? 2 : 1).fill(outcome));
       if (id) assert.equal(String(outcomes[0].id), id);
