@@ -11,8 +11,11 @@ info:
     Every 64-bit number is a string of decimal digits. Amounts are in minor units. Answers may gain fields.
 
     Nothing that could change a request's meaning is ignored. A query parameter that is unknown, empty or repeated is a 400
-    `bad-parameter`. An unknown `Keelhold-` header, or `If-Match` or `X-HTTP-Method-Override` on a POST, is a 400 `bad-header`.
+    `bad-parameter`. An unknown `Keelhold-` header, or `If-Match`, `If-None-Match`, `If-Unmodified-Since` or `X-HTTP-Method-Override` on a POST, is a 400 `bad-header`.
     An unknown field, or a body on a GET, is a 422 `bad-field`. A compressed body is a 415. Every GET also takes HEAD.
+
+    Any request may have a header `Request-Tag`, which its answer repeats. Send a new one each time, and take an answer with
+    another for a lost connection.
 servers:
   - url: http://127.0.0.1:8470
 security:
@@ -62,7 +65,6 @@ paths:
                 atomic:
                   description: All or nothing. The first decline keeps its reason, and all others get `linked_failed`.
                   type: [boolean, "null"]
-                  default: false
             example: { transfers: [{ debit: "0", credit: "1", amount: "20" }, { debit: "0", credit: "2", amount: "30" }] }
       responses:
         "200":
@@ -73,7 +75,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [transfers]
                 properties:
                   transfers: { type: array, items: { $ref: "#/components/schemas/Final" } }
@@ -86,7 +87,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [transfers]
                 properties:
                   transfers: { type: array, items: { $ref: "#/components/schemas/Unknown" } }
@@ -120,7 +120,7 @@ paths:
             Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
           content:
             application/json:
-              schema: { oneOf: [{ $ref: "#/components/schemas/Capture" }, { $ref: "#/components/schemas/Discarded" }] }
+              schema: { anyOf: [{ $ref: "#/components/schemas/Capture" }, { $ref: "#/components/schemas/Discarded" }] }
         "202": { $ref: "#/components/responses/Unknown" }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -150,7 +150,7 @@ paths:
             Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
           content:
             application/json:
-              schema: { oneOf: [{ $ref: "#/components/schemas/Void" }, { $ref: "#/components/schemas/Discarded" }] }
+              schema: { anyOf: [{ $ref: "#/components/schemas/Void" }, { $ref: "#/components/schemas/Discarded" }] }
         "202": { $ref: "#/components/responses/Unknown" }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -187,7 +187,7 @@ paths:
             Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
           content:
             application/json:
-              schema: { oneOf: [{ $ref: "#/components/schemas/Return" }, { $ref: "#/components/schemas/Discarded" }] }
+              schema: { anyOf: [{ $ref: "#/components/schemas/Return" }, { $ref: "#/components/schemas/Discarded" }] }
         "202": { $ref: "#/components/responses/Unknown" }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -209,7 +209,7 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                count: { type: [string, "null"], pattern: "^([1-9][0-9]{0,2}|1000)$", default: "1" }
+                count: { type: [string, "null"], pattern: "^([1-9][0-9]{0,2}|1000)$", description: The default is 1. }
                 reference: { oneOf: [{ $ref: "#/components/schemas/Reference" }, { type: "null" }] }
             example: { count: "2" }
       responses:
@@ -219,7 +219,7 @@ paths:
             Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
           content:
             application/json:
-              schema: { oneOf: [{ $ref: "#/components/schemas/Opening" }, { $ref: "#/components/schemas/Discarded" }] }
+              schema: { anyOf: [{ $ref: "#/components/schemas/Opening" }, { $ref: "#/components/schemas/Discarded" }] }
         "202": { $ref: "#/components/responses/Unknown" }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -252,7 +252,7 @@ paths:
             Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
           content:
             application/json:
-              schema: { oneOf: [{ $ref: "#/components/schemas/StateChange" }, { $ref: "#/components/schemas/Discarded" }] }
+              schema: { anyOf: [{ $ref: "#/components/schemas/StateChange" }, { $ref: "#/components/schemas/Discarded" }] }
         "202": { $ref: "#/components/responses/Unknown" }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -344,7 +344,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [events, next_after]
                 properties:
                   events: { type: array, items: { $ref: "#/components/schemas/Event" } }
@@ -393,7 +392,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [account, balance, reserved, available, state, position]
                 properties:
                   account: { $ref: "#/components/schemas/Number" }
@@ -420,7 +418,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [account, balance, position, transfers]
                 properties:
                   account: { $ref: "#/components/schemas/Number" }
@@ -442,7 +439,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [member, status, sequence, window, debt, net_debit_cap, max_accounts, max_holds, max_returns]
                 properties:
                   member: { $ref: "#/components/schemas/Member" }
@@ -475,7 +471,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [window, state, paid, received, net, funded, defunded]
                 properties:
                   window: { $ref: "#/components/schemas/Number" }
@@ -503,7 +498,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [cluster, gateway, position, unsettled]
                 properties:
                   cluster: { type: string, pattern: "^[0-9a-f]{64}$" }
@@ -649,14 +643,13 @@ components:
         pending:
           description: Makes it a hold, which reserves the money until it is captured or voided, or expires.
           type: [boolean, "null"]
-          default: false
         timeout:
           description: How long a hold lasts, from 1 to 2,592,000 seconds (30 days). A hold needs it, and nothing else may have it.
           type: [string, "null"]
           pattern: "^[1-9][0-9]{0,6}$"
 
     Final:
-      oneOf:
+      anyOf:
         - $ref: "#/components/schemas/Settled"
         - $ref: "#/components/schemas/Declined"
         - $ref: "#/components/schemas/Hold"
@@ -664,7 +657,6 @@ components:
     Settled:
       description: The money moved.
       type: object
-      additionalProperties: false
       required: [id, status, debit, credit, amount, reference, position]
       properties:
         id: { $ref: "#/components/schemas/Number" }
@@ -681,7 +673,6 @@ components:
     Declined:
       description: Nothing moved. The same key gets the same decline, even once the account has the money.
       type: object
-      additionalProperties: false
       required: [id, status, reason, debit, credit, amount, reference, position]
       properties:
         id: { $ref: "#/components/schemas/Number" }
@@ -699,7 +690,6 @@ components:
     Hold:
       description: If it is `pending`, the money is reserved until `expires_at`, and `position` names the hold.
       type: object
-      additionalProperties: false
       required: [id, status, debit, credit, amount, reference, pending, timeout, position, time]
       properties:
         id: { $ref: "#/components/schemas/Number" }
@@ -720,7 +710,6 @@ components:
     Capture:
       description: If it is `settled`, it has `debit`, `credit`, and the `amount` that moved.
       type: object
-      additionalProperties: false
       required: [id, status, hold, position, time]
       properties:
         id: { $ref: "#/components/schemas/Number" }
@@ -735,7 +724,6 @@ components:
     Void:
       description: If it is `done`, it has the hold's `debit`, `credit` and `amount`. Nothing moved.
       type: object
-      additionalProperties: false
       required: [id, status, hold, position, time]
       properties:
         id: { $ref: "#/components/schemas/Number" }
@@ -750,7 +738,6 @@ components:
     Return:
       description: Its `debit` is the original's credit account.
       type: object
-      additionalProperties: false
       required: [id, status, original, code, debit, credit, amount, reference, position, time]
       properties:
         id: { $ref: "#/components/schemas/Number" }
@@ -768,7 +755,6 @@ components:
     Opening:
       description: If it is `done`, the accounts are the `count` numbers from `account` on.
       type: object
-      additionalProperties: false
       required: [id, status, count, reference, position, time]
       properties:
         id: { $ref: "#/components/schemas/Number" }
@@ -782,7 +768,6 @@ components:
     StateChange:
       description: If it is `done`, the account got that `state`.
       type: object
-      additionalProperties: false
       required: [id, status, account, state, position, time]
       properties:
         id: { $ref: "#/components/schemas/Number" }
@@ -797,7 +782,6 @@ components:
         Nothing has moved for this transfer, and nothing will. `id` and `position` are those of the entry that cancelled its key.
         The unpaid rest of a batch from before the upgrade to format 3 keeps its old `id`, and has the `position` of the batch's last entry.
       type: object
-      additionalProperties: false
       required: [id, status, position, detail]
       properties:
         id: { $ref: "#/components/schemas/Id" }
@@ -808,7 +792,6 @@ components:
     Unknown:
       description: It may have settled, or yet settle.
       type: object
-      additionalProperties: false
       required: [id, status, detail]
       properties:
         id: { $ref: "#/components/schemas/Id" }
@@ -818,13 +801,12 @@ components:
     StatementLine:
       description: It has `gateway` (the book) and `id` only if your member made the call, or it is from before the upgrade to format 3.
       type: object
-      additionalProperties: false
       required: [time, debit, credit, amount, reference, position]
       properties:
         gateway: { type: integer }
         id: { $ref: "#/components/schemas/Number" }
         time: { $ref: "#/components/schemas/Time" }
-        type: { enum: [transfer, capture, return], default: transfer }
+        type: { enum: [transfer, capture, return], description: It is absent for a transfer. }
         debit: { $ref: "#/components/schemas/Number" }
         credit: { $ref: "#/components/schemas/Number" }
         amount: { $ref: "#/components/schemas/Amount" }
@@ -839,7 +821,7 @@ components:
 
     Event:
       description: |
-        An entry that names your member. Only the caller's member gets `gateway` (the book), `id`, and declines. One about two accounts
+        An entry that names your member. Only the caller's member gets `gateway` (the book), `id`, `signer`, and declines. One about two accounts
         that is not declined has `debit_member` and `credit_member`. Skip a type that you do not know.
 
         | `type` | `status`, unless declined | Has |
@@ -857,7 +839,6 @@ components:
         | `member_added`, `suspension`, `resumption` | `done` | |
         | `window` | `done` | `window`, `paid`, `received`, `net`, `funded`, `defunded` |
       type: object
-      additionalProperties: false
       required: [sequence, position, time, type, status]
       properties:
         sequence: { $ref: "#/components/schemas/Number" }
@@ -868,6 +849,7 @@ components:
         reason: { $ref: "#/components/schemas/Reason" }
         detail: { type: string }
         gateway: { type: integer }
+        signer: { type: integer, description: The gateway whose key signed the call. }
         id: { $ref: "#/components/schemas/Number" }
         debit: { $ref: "#/components/schemas/Number" }
         credit: { $ref: "#/components/schemas/Number" }
@@ -900,7 +882,6 @@ components:
     Total:
       description: Of payments to or from other members.
       type: object
-      additionalProperties: false
       required: [count, sum]
       properties:
         count: { $ref: "#/components/schemas/Number" }
@@ -909,7 +890,6 @@ components:
     Problem:
       description: RFC 9457.
       type: object
-      additionalProperties: false
       required: [type, title, status, detail]
       properties:
         type:
@@ -925,7 +905,7 @@ components:
             - urn:keelhold:problem:wrong-method            # 405
             - urn:keelhold:problem:already-decided         # 409
             - urn:keelhold:problem:cursor-lost             # 409
-            - urn:keelhold:problem:too-large               # 413
+            - urn:keelhold:problem:too-large               # 413, or 431 for headers
             - urn:keelhold:problem:wrong-media-type        # 415
             - urn:keelhold:problem:wrong-host              # 421
             - urn:keelhold:problem:wrong-gateway           # 421

@@ -4,6 +4,7 @@
 #include "cli/entry_words.hpp"
 #include "cli/old_runs.hpp"
 #include "cli/told_ids.hpp"
+#include "client/default_books.hpp"
 #include "client/untold_transfer.hpp"
 #include "gateway/clearing_reads.hpp"
 #include "gateway/entry_json.hpp"
@@ -49,21 +50,22 @@ std::string success_in_words(const CallOperation& operation, const FilledIn& fil
 // One run of the command.
 class CallRun {
  public:
-  CallRun(const LocalGateways& local, ActingGateway& acting, CallOperation operation, UntoldTransfer untold,
-          Duration timeout, Output& output)
+  CallRun(const LocalGateways& local, ActingGateway& acting, BookId book, CallOperation operation,
+          UntoldTransfer untold, Duration timeout, Output& output)
       : local_(local),
         acting_(acting),
-        book_(acting.gateway.id()),
+        book_(book),
         operation_(std::move(operation)),
         untold_(std::make_shared<UntoldTransfer>(std::move(untold))),
         timeout_(timeout),
         deadline_(acting.client.now() + timeout),
         output_(output) {}
 
-  Expected<> pay(const std::optional<std::string>& given_key);
+  Expected<> pay(const std::optional<std::string>& given_key, bool is_book_named);
   Expected<> ask_about(const std::string& name, const TransferName& told);
 
  private:
+  Expected<> check_is_default_book(const std::string& key);
   Expected<> refuse_to_repeat(const std::string& key, const PayAnswer& answer);
   Expected<> refuse_to_repeat_old_run(const OldRuns& runs);
   Expected<> report_earlier(const std::string& name, std::string_view outcome);
@@ -89,7 +91,7 @@ class CallRun {
   Output& output_;
 };
 
-Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
+Expected<> CallRun::pay(const std::optional<std::string>& given_key, bool is_book_named) {
   const auto noted = untold_->key();
   if (!given_key) KEELHOLD_TRY(noted);
   const std::optional<std::string> known_key = given_key ? given_key : *noted;
@@ -99,6 +101,8 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
                                         .has_only_new_keys = !known_key,
                                         .keys_never_expire = true,
                                         .checks_old_keys = true});
+  if (given_key && !is_book_named && !UntoldTransfer::is_noted(local_.state_directory(), book_, *given_key))
+    KEELHOLD_TRY(check_is_default_book(*given_key));
   client.run_until(gateway, [&] { return payer.refusal() != PayStatus::not_ready; }, deadline_);
   if (const auto refusal = payer.refusal(); refusal && !known_key) {
     return failure("the {} was not sent, and never will be: {}", noun_for(operation_), reason_for(*refusal));
@@ -147,6 +151,35 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key) {
     return failure("id {} was cancelled: it moved nothing and never will", key);
   }
   return report_unknown(key, reason_for(answer.status));
+}
+
+// HTTP keeps a key that comes with no book in the default one, and the commands keep it in their gateway's.
+// If those differ, either may have it.
+Expected<> CallRun::check_is_default_book(const std::string& key) {
+  const auto read = acting_.await<Readings>(
+      [&](auto done) { acting_.gateway.read({ReadMember{}, ReadBook{book_}}, deadline_, std::move(done)); });
+  if (!read) {
+    describe(key, "unknown");
+    return failure("the outcome is unknown ({}); this run sent nothing, so run it again",
+                   explain(read.error(), acting_.gateway));
+  }
+  const auto usual =
+      find_default_book(local_.state_directory().parent_path(), book_,
+                        std::get<MemberReading>(read->reads.at(0)), std::get<BookReading>(read->reads.at(1)));
+  KEELHOLD_TRY(usual);
+  if (usual->is_in_doubt) {
+    return failure(
+        "nothing was sent, since this ledger was upgraded from format 1, and no file default-books says "
+        "which "
+        "book is the default: name the key's book with --book");
+  }
+  if (usual->id == book_) return {};
+  return failure(
+      "nothing was sent, since this key may be in either of two books, and would pay once in each. Give "
+      "--book "
+      "{0} for a new key or one that went to HTTP's default, or --book {1} for one that a command sent as "
+      "gateway {1} without --book",
+      usual->id, book_);
 }
 
 Expected<> CallRun::refuse_to_repeat(const std::string& key, const PayAnswer& answer) {
@@ -207,8 +240,9 @@ Expected<> CallRun::ask_about(const std::string& name, const TransferName& told)
     const auto read = acting_.await<Readings>(
         [&](auto done) { acting_.gateway.read({ReadBook{book_}}, deadline_, std::move(done)); });
     if (!read) return report_unknown(name, explain(read.error(), acting_.gateway));
-    const Format1Book old = std::get<BookReading>(read->reads.front()).format1;
-    if (told.number > old.last_id) return report_unsent(name, told, old);
+    const auto* book = std::get_if<BookReading>(&read->reads.front());
+    if (book == nullptr) return failure("{}", reason_for(PayStatus::wrong_book));
+    if (told.number > book->format1.last_id) return report_unsent(name, told, book->format1);
   }
   const auto found = acting_.await<PlacedEntry>(
       [&](auto done) { acting_.gateway.look_up(book_, told.number, deadline_, std::move(done)); });
@@ -250,8 +284,9 @@ void CallRun::describe(const std::string& name, std::string_view outcome) {
 
 Expected<> CallRun::report_unknown(const std::string& name, std::string_view why) {
   describe(name, "unknown");
-  return failure("the outcome is unknown ({}); it may yet settle, so ask again with --gateway {} --id {}",
-                 why, book_, name);
+  return failure(
+      "the outcome is unknown ({}); it may yet settle, so ask again with --gateway {} --book {} --id {}", why,
+      acting_.gateway.id(), book_, name);
 }
 
 Expected<> CallRun::report(const CallResult& result) {
@@ -270,7 +305,8 @@ Expected<> CallRun::report(const CallResult& result) {
 
 std::string CallRun::reason_for(PayStatus status) const {
   if (status == PayStatus::dated_ahead) return "the id's date is over a minute ahead of a clock";
-  const bool is_refused = status == PayStatus::not_admitted || status == PayStatus::wrong_book;
+  if (status == PayStatus::wrong_book) return fmt::format("this member has no open book {}", book_);
+  const bool is_refused = status == PayStatus::not_admitted;
   return explain(is_refused ? ReadError::not_admitted : ReadError::unavailable, acting_.gateway);
 }
 
@@ -305,11 +341,11 @@ Expected<> make_call(const CallOptions& options, AccountId account, CallOperatio
   KEELHOLD_TRY(acting);
   if (auto* back = std::get_if<ReturnPayment>(&operation))
     KEELHOLD_TRY(complete(*back, **acting, options.timeout()));
-  auto untold =
-      UntoldTransfer::lock(local->state_directory(), (*acting)->gateway.id(), operation, options.timeout());
+  const BookId book = options.book.value_or((*acting)->gateway.id());
+  auto untold = UntoldTransfer::lock(local->state_directory(), book, operation, options.timeout());
   KEELHOLD_TRY(untold);
-  CallRun run(*local, **acting, std::move(operation), std::move(*untold), options.timeout(), output);
-  return told ? run.ask_about(name, *told) : run.pay(options.id);
+  CallRun run(*local, **acting, book, std::move(operation), std::move(*untold), options.timeout(), output);
+  return told ? run.ask_about(name, *told) : run.pay(options.id, options.book.has_value());
 }
 
 }  // namespace keelhold::cli

@@ -59,10 +59,10 @@ Action calling(CLI::App& command, const std::shared_ptr<Operation>& operation,
       "Ask again about an earlier run, by its id as it was told and with the same contents. Or name a new "
       "one by a UUIDv7 of your own. It never executes twice");
   options->add_to(command);
-  if (account == nullptr)
-    command.get_option("--gateway")
-        ->required()
-        ->description("The gateway to act as, in whose book the id is");
+  add_number(command, "--book", options->book,
+             "The book of the id (default: the number in --gateway). The same key in another book is another "
+             "payment, so a UUIDv7 needs this unless that number is also the default book of HTTP");
+  if (account == nullptr) command.get_option("--gateway")->required()->description("The gateway to act as");
   return [=](Output& output) {
     return make_call(*options, account != nullptr ? *account : 0, *operation, output);
   };

@@ -68,11 +68,13 @@ std::string in_words(const Entry& entry) {
                        notice_of(entry).value_or(fmt::format("an entry of the kind {}", to_string(type))),
                        to_string(entry.verdict));
   }
+  const bool is_by_sibling = shows_id(entry) && entry.first.signer != entry.first.book;
   const std::string what =
-      fmt::format("{}{} from account {} to account {} ({}reference \"{}\")",
+      fmt::format("{}{} from account {} to account {} ({}{}reference \"{}\")",
                   type == EntryType::transfer ? "" : fmt::format("a {} of ", to_string(type)), entry.amount,
                   entry.debit, entry.credit,
                   shows_id(entry) ? fmt::format("gateway {}, id {}, ", entry.first.book, entry.first.id) : "",
+                  is_by_sibling ? fmt::format("signed by gateway {}, ", entry.first.signer) : "",
                   format_reference(entry.reference));
   if (entry.verdict != Verdict::ok) {
     return fmt::format("Declined as {}, so nothing moved: {}.", to_string(entry.verdict), what);

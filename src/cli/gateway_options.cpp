@@ -82,8 +82,9 @@ std::string explain(ReadError error, const Gateway& gateway) {
     case ReadError::busy:
       break;
     case ReadError::not_admitted:
-    case ReadError::wrong_book:
       return fmt::format("gateway {} is not admitted with this key", gateway.id());
+    case ReadError::wrong_book:
+      return fmt::format("gateway {}'s member has no such open book", gateway.id());
     case ReadError::not_found:
       return fmt::format("the journal has no such entry for gateway {}", gateway.id());
     case ReadError::cursor_lost:

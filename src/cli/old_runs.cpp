@@ -12,7 +12,7 @@ Expected<OldRuns> OldRuns::open(const LocalGateways& local, BookId book, const F
     return failure("nothing was sent, since {}. Put a good copy back, or see the statement and move it away",
                    outbox.error().message);
   }
-  return OldRuns(old, std::move(outbox));
+  return OldRuns(book, old, std::move(outbox));
 }
 
 ReadReply<std::vector<JournalEntry>> OldRuns::untold(ActingGateway& acting, const MakeTransfer& transfer,
@@ -25,9 +25,8 @@ ReadReply<std::vector<JournalEntry>> OldRuns::untold(ActingGateway& acting, cons
     if (!record.key && record.releases.front().payment == payment) equal.transfers.push_back(record.releases);
   }
   const OldBook book{old_.last_id};
-  const auto entries = acting.await<OldEntries>([&](auto done) {
-    fetch_old_entries(acting.gateway, acting.gateway.id(), equal, book, deadline, done);
-  });
+  const auto entries = acting.await<OldEntries>(
+      [&](auto done) { fetch_old_entries(acting.gateway, book_, equal, book, deadline, done); });
   if (!entries) return tl::unexpected(entries.error());
   for (const std::vector<OldTransfer>& releases : equal.transfers) {
     const OldEntry* verdict = old_entry_of(releases, book, *entries);

@@ -21,8 +21,10 @@ class OldRuns {
   bool was_never_sent(const TransferName& name) const;
 
  private:
-  OldRuns(const Format1Book& old, Expected<OldOutbox> outbox) : old_(old), outbox_(std::move(outbox)) {}
+  OldRuns(BookId book, const Format1Book& old, Expected<OldOutbox> outbox)
+      : book_(book), old_(old), outbox_(std::move(outbox)) {}
 
+  BookId book_;
   Format1Book old_;
   Expected<OldOutbox> outbox_;  // an error says that it is missing
 };

@@ -16,6 +16,7 @@ constexpr std::size_t most_receipt_bytes = 1 * mib;
 
 struct FetchOptions : GatewayOptions {
   std::optional<TransferName> id;
+  std::optional<BookId> book;
   std::optional<Position> position;
   std::vector<std::filesystem::path> clerk_keys;
 };
@@ -33,14 +34,15 @@ Expected<Receipt> fetch_as_gateway(const FetchOptions& options) {
   KEELHOLD_TRY(acting);
   Gateway& gateway = (*acting)->gateway;
   const Time deadline = (*acting)->client.now() + options.timeout();
+  const BookId book = options.book.value_or(gateway.id());
   auto receipt = (*acting)->await<Receipt>([&](auto done) {
-    if (options.id) return gateway.receipt(gateway.id(), options.id->number, deadline, std::move(done));
+    if (options.id) return gateway.receipt(book, options.id->number, deadline, std::move(done));
     gateway.receipt_at(*options.position, deadline, std::move(done));
   });
   if (receipt && (!options.id || is_verdict_on(*options.id, receipt->proven.entry))) return std::move(*receipt);
   if (options.id && (receipt || receipt.error() == ReadError::not_found)) {
     if (receipt || options.id->check != 0) return failure("{}", why_no_verdict(*options.id));
-    return failure("the journal has no entry for id {} of gateway {}", options.id->number, gateway.id());
+    return failure("the journal has no entry for id {} of gateway {}", options.id->number, book);
   }
   if (receipt.error() != ReadError::unavailable) return failure("{}", explain(receipt.error(), gateway));
   return failure("no proof in {} s, which says nothing about the transfer: {}", options.timeout_s,
@@ -215,13 +217,14 @@ Action receipt_command(CLI::App& command) {
   auto wanted = std::make_shared<FetchOptions>();
   CLI::App* fetching = command.add_subcommand("fetch", "Print a fresh proof of a transfer of any age");
   wanted->add_to(*fetching);
-  fetching->get_option("--gateway")
-      ->description("The gateway to act as: with --id, the one that sent the transfer");
+  fetching->get_option("--gateway")->description("The gateway to act as");
   const auto take_id = [wanted](const std::string& text) {
     wanted->id = TransferName::parse(text);
     if (!wanted->id) throw CLI::ValidationError("--id", "needs an id as it was told: a whole number, or two with a dash");
   };
   fetching->add_option_function<std::string>("--id", take_id, "The id that the gateway gave it")->needs("--gateway");
+  add_number(*fetching, "--book", wanted->book, "The book of that id (default: the number in --gateway)")
+      ->needs("--id");
   fetching
       ->add_option(
           "--position", wanted->position,

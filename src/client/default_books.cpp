@@ -6,13 +6,13 @@
 namespace keelhold {
 namespace {
 
-struct DefaultBook {
+struct StoredBook {
   MemberId member = 0;
   BookId book = 0;
 };
 
 struct StoredList {
-  std::vector<DefaultBook> books;
+  std::vector<StoredBook> books;
   Digest checksum{};
 };
 
@@ -36,6 +36,18 @@ Expected<std::optional<DefaultBooks>> load_default_books(const std::filesystem::
   DefaultBooks books;
   for (const auto& [member, book] : list->books) books.emplace(member, book);
   return books;
+}
+
+Expected<DefaultBook> find_default_book(const std::filesystem::path& cluster_directory, GatewayId gateway,
+                                        const MemberReading& member, const BookReading& own) {
+  const auto listed = load_default_books(cluster_directory);
+  KEELHOLD_TRY(listed);
+  const DefaultBooks defaults = listed->value_or(DefaultBooks());
+  const bool is_noted = defaults.contains(member.member);
+  const BookId book = is_noted ? defaults.at(member.member) : member.first_book.value();
+  const bool lacks_list = !*listed && own.format1_ended != Time{};
+  const bool may_have_lost_note = !is_noted && book != gateway && own.format1.last_payment != 0;
+  return DefaultBook{book, lacks_list || may_have_lost_note};
 }
 
 }  // namespace keelhold

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "protocol/clearing.hpp"
+#include "protocol/command_result.hpp"
 
 namespace keelhold {
 
@@ -19,5 +20,16 @@ using DefaultBooks = std::map<MemberId, BookId>;
 Expected<> store_default_books(const std::filesystem::path& cluster_directory, const DefaultBooks& books);
 // Nothing if there is no such file.
 Expected<std::optional<DefaultBooks>> load_default_books(const std::filesystem::path& cluster_directory);
+
+// The book of a key that comes with none.
+struct DefaultBook {
+  BookId id = 0;
+  // A note of format 1 may name another, and be lost or on another machine.
+  bool is_in_doubt = false;
+};
+
+// As the machine with that directory knows it. `own` is the book of `gateway`.
+Expected<DefaultBook> find_default_book(const std::filesystem::path& cluster_directory, GatewayId gateway,
+                                        const MemberReading& member, const BookReading& own);
 
 }  // namespace keelhold

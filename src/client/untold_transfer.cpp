@@ -37,6 +37,15 @@ Expected<UntoldTransfer> UntoldTransfer::lock(const std::filesystem::path& direc
   return UntoldTransfer(std::move(file), directory / fmt::format("untold-{}-{}", book, to_hex(contents)));
 }
 
+bool UntoldTransfer::is_noted(const std::filesystem::path& directory, BookId book, std::string_view key) {
+  const std::string start = fmt::format("untold-{}-", book);
+  std::error_code unreadable;
+  return std::ranges::any_of(
+      std::filesystem::directory_iterator(directory, unreadable), [&](const auto& file) {
+        return file.path().filename().string().starts_with(start) && load_text(file, kib) == line_for(key);
+      });
+}
+
 Expected<std::optional<std::string>> UntoldTransfer::key() const {
   if (::access(note_.c_str(), F_OK) != 0 && errno == ENOENT) return std::nullopt;
   const auto text = load_text(note_, kib);

@@ -15,6 +15,9 @@ class UntoldTransfer {
   static Expected<UntoldTransfer> lock(const std::filesystem::path& directory, BookId book,
                                        const CallOperation& operation, Duration timeout);
 
+  // Whether a run in that book drew the key, with any contents, and has yet to tell its verdict.
+  static bool is_noted(const std::filesystem::path& directory, BookId book, std::string_view key);
+
   // An earlier run's, if there is one.
   Expected<std::optional<std::string>> key() const;
   // It is on disk when this returns.

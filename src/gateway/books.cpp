@@ -33,10 +33,9 @@ Expected<> Books::begin(const Readings& readings) {
         "--forget-old-keys is refused until {}, 31 days after the upgrade: a retry would pay twice",
         format_time(forgettable));
   }
-  const auto listed = load_default_books(local_.state_directory().parent_path());
-  KEELHOLD_TRY(listed);
-  const DefaultBooks defaults = listed->value_or(DefaultBooks());
-  const bool is_noted = defaults.contains(member.member);
+  const auto usual = find_default_book(local_.state_directory().parent_path(), gateway_.id(), member,
+                                       std::get<BookReading>(readings.reads.at(1)));
+  KEELHOLD_TRY(usual);
   auto reading = readings.reads.begin() + 2;
   for (const BookId id : settings_.warm) {
     const auto* book = std::get_if<BookReading>(&*reading++);
@@ -44,11 +43,8 @@ Expected<> Books::begin(const Readings& readings) {
     add(id, *book);
   }
   admissions_ = readings.admissions;
-  default_ = is_noted ? defaults.at(member.member) : member.first_book.value();
-  const auto& own = std::get<BookReading>(readings.reads.at(1));
-  const bool lacks_list = !*listed && own.format1_ended != Time{};
-  const bool may_have_lost_note = !is_noted && default_ != gateway_.id() && own.format1.last_payment != 0;
-  is_default_in_doubt_ = lacks_list || may_have_lost_note;
+  default_ = usual->id;
+  is_default_in_doubt_ = usual->is_in_doubt;
   return {};
 }
 

@@ -257,7 +257,11 @@ void add_entry(JsonObject& json, Position position, const Entry& entry) {
 
 void add_event(JsonObject& json, MemberId member, const PageEntry& proved) {
   add_number(json, "sequence", proved.view.sequence_of(member));
-  if (const auto entry = decode_view(proved.view)) return add_entry(json, proved.position, *entry);
+  if (const auto entry = decode_view(proved.view)) {
+    add_entry(json, proved.position, *entry);
+    if (entry->first.is_of_call()) json.emplace("signer", entry->first.signer);
+    return;
+  }
   const EntryHead& head = proved.view.head;
   json.emplace("type", "unknown");
   json.emplace("status", head.verdict == static_cast<u8>(Verdict::ok) ? "done" : "declined");

@@ -30,7 +30,7 @@ def test_both_parties_see_a_payment_and_only_the_payer_sees_its_id_or_a_decline(
     del shared["id"]
     assert feed_of(payee) == [{**shared, "sequence": "1"}] == [payee.get("/v1/entries/1").body]
     declined, own = feed_of(payer)
-    assert own == {**shared, "sequence": "2", "gateway": 0, "id": "2"}
+    assert own == {**shared, "sequence": "2", "gateway": 0, "id": "2", "signer": 0}
     assert declined["status"] == "declined" and "debit_member" not in declined
     assert feed_of(third) == []
     [line] = payee.get("/v1/accounts/1/statement").body["transfers"]

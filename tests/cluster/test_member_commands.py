@@ -53,6 +53,6 @@ def test_each_command_agrees_with_its_path(cluster, new_gateway):
     verify = "receipt", "verify", "--genesis", cluster.dir / "genesis", receipt
     for event in gateways[1].get("/v1/events").body["events"]:
         receipt.write_text(gateways[1].get(f"/v1/entries/{event['position']}/receipt").body)
-        shown = {name: value for name, value in event.items() if name not in ("sequence", "gateway", "id")}
+        shown = {name: value for name, value in event.items() if name not in ("sequence", "gateway", "id", "signer")}
         assert json.loads(keelhold(*verify, "--json").stdout).items() >= shown.items()
     assert "funding of account 5 with 200" in keelhold(*verify).stdout

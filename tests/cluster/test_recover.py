@@ -43,7 +43,7 @@ def lose_everything_under_load(cluster, kill):
 
 def pay_by(cluster, key, *flags):
     gateway = cluster.shape.spare_gateway(0)
-    return key, cluster.transfer(0, 1, 1, "--gateway", gateway, "--id", key, "--reference", key.replace("-", ""), *flags)
+    return key, cluster.transfer(0, 1, 1, "--gateway", gateway, "--book", gateway, "--id", key, "--reference", key.replace("-", ""), *flags)
 
 
 def locks_to_accept(said, *honest):

@@ -15,7 +15,18 @@ import yaml
 from .programs import KEELHOLD, ROOT
 from .waiting import PATIENCE_S, wait_until
 
-OPENAPI = yaml.safe_load((ROOT / "clients" / "openapi.yaml").read_text())
+
+def _closed(part):
+    """The file lets answers gain fields, but this release's have only those that it lists."""
+    if isinstance(part, list):
+        return [_closed(one) for one in part]
+    if not isinstance(part, dict):
+        return part
+    return {name: _closed(one) for name, one in part.items()} | ({"additionalProperties": False} if "properties" in part and "type" in part else {})
+
+
+PUBLISHED_OPENAPI = yaml.safe_load((ROOT / "clients" / "openapi.yaml").read_text())
+OPENAPI = _closed(PUBLISHED_OPENAPI)
 
 
 class Reply(NamedTuple):

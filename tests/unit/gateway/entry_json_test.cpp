@@ -28,7 +28,7 @@ Entry call_with(EntryTail tail, bool first_is_payee) {
           .debit = 10,
           .credit = 20,
           .amount = 5,
-          .first = {.sequence = 3, .book = 7, .id = 44, .count = 1},
+          .first = {.sequence = 3, .book = 7, .signer = 9, .id = 44, .count = 1},
           .second = {.sequence = 4},
           .tail = std::move(tail)};
 }
@@ -44,7 +44,7 @@ TEST(Events, ThePayeesCaptureNamesEachMemberOnItsOwnSide) {
   JsonValue expected = boost::json::parse(R"({"type":"capture","status":"settled","hold":"8",
     "debit":"10","credit":"20","amount":"5","debit_member":2,"credit_member":1})");
   EXPECT_EQ(event_of(entry, 2), expected);
-  expected.as_object().insert({{"gateway", 7}, {"id", "44"}});
+  expected.as_object().insert({{"gateway", 7}, {"id", "44"}, {"signer", 9}});
   EXPECT_EQ(event_of(entry, 1), expected);
 }
 
