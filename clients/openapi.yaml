@@ -816,6 +816,8 @@ components:
         remittance: { $ref: "#/components/schemas/Remittance" }
         hold: { $ref: "#/components/schemas/Number" }
         original: { $ref: "#/components/schemas/Number" }
+        false_original: { $ref: "#/components/schemas/Number", description: "Its payer called this a return of that position, which does not agree. It is shown as a transfer." }
+        unchecked: { const: true, description: A return whose original could not be read in time. }
         code: { type: string }
         position: { $ref: "#/components/schemas/Number" }
 
@@ -864,6 +866,8 @@ components:
         expires_at: { $ref: "#/components/schemas/Time" }
         hold: { $ref: "#/components/schemas/Number" }
         original: { $ref: "#/components/schemas/Number" }
+        false_original: { $ref: "#/components/schemas/Number", description: "Its payer called this a return of that position, which does not agree. It is shown as a transfer." }
+        unchecked: { const: true, description: A return whose original could not be read in time. }
         code: { type: string }
         account: { $ref: "#/components/schemas/Number" }
         count: { $ref: "#/components/schemas/Number" }

@@ -2,6 +2,7 @@
 
 #include "client/client_loop.hpp"
 #include "client/core/gateway.hpp"
+#include "client/core/returns.hpp"
 #include "client/local_gateways.hpp"
 
 namespace keelhold::cli {
@@ -18,6 +19,11 @@ struct ActingGateway {
     begin([&](ReadReply<Value> told) { reply = std::move(told); });
     client.run_until(gateway, [&] { return reply.has_value(); });
     return std::move(reply).value_or(tl::unexpected(ReadError::unavailable));
+  }
+
+  // For events, or a statement's lines.
+  ReturnDoubts doubts_about(const auto& entries, Duration timeout) {
+    return *await<ReturnDoubts>([&](auto done) { check_returns(gateway, entries, client.now() + timeout, done); });
   }
 
   ClientLoop client;

@@ -4,9 +4,9 @@
 #include "cli/entry_words.hpp"
 #include "cli/old_runs.hpp"
 #include "cli/told_ids.hpp"
+#include "client/core/returns.hpp"
 #include "client/default_books.hpp"
 #include "client/untold_transfer.hpp"
-#include "gateway/clearing_reads.hpp"
 #include "gateway/entry_json.hpp"
 
 namespace keelhold::cli {

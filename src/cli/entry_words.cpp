@@ -47,10 +47,19 @@ std::string in_words(const WindowTotals& totals) {
                      totals.net(), totals.funded.value(), totals.defunded.value());
 }
 
-std::string in_words(MemberId member, const PageEntry& event) {
-  const auto entry = decode_view(event.view);
-  return fmt::format("{}  {}  {}", to_string(cursor_after(event, member)), format_time(event.view.head.time),
-                     entry ? in_words(*entry) : "An entry that only a later release can read.");
+std::string in_words(MemberId member, const PageEntry& event, const ReturnDoubts& doubts) {
+  auto entry = decode_view(event.view);
+  std::string note;
+  if (const auto doubt = doubts.find(event.position); entry && doubt != doubts.end()) {
+    const Position original = std::get<tail::Return>(entry->tail).details.original;
+    const bool is_false = doubt->second == ReturnDoubt::false_claim;
+    note = fmt::format(" Its claim to return position {} {}.", original,
+                       is_false ? "is false" : "could not be checked");
+    if (is_false) entry->tail = tail::Transfer{};
+  }
+  return fmt::format("{}  {}  {}{}", to_string(cursor_after(event, member)),
+                     format_time(event.view.head.time),
+                     entry ? in_words(*entry) : "An entry that only a later release can read.", note);
 }
 
 std::string in_words(const Entry& entry) {

@@ -100,7 +100,7 @@ Expected<MemberReading> read_member(ActingGateway& acting, Duration timeout) {
   return std::get<MemberReading>(readings->reads.front());
 }
 
-Expected<AccountReply> read_account(const GatewayOptions& options, AccountId account, std::size_t lines,
+Expected<AccountReading> read_account(const GatewayOptions& options, AccountId account, std::size_t lines,
                                     Output& output) {
   const auto local = options.open_to_read();
   KEELHOLD_TRY(local);
@@ -134,7 +134,9 @@ Expected<AccountReply> read_account(const GatewayOptions& options, AccountId acc
   output.say("Account {} holds {} (at journal position {}).", account, reply->balance, reply->position);
   if (reply->reserved != 0) output.say("Holds reserve {} of that.", reply->reserved);
   if (reply->state != AccountState::active) output.say("Its state is {}.", to_string(reply->state));
-  return std::move(*reply);
+  // Only the JSON tells a return from a transfer.
+  ReturnDoubts doubts = output.as_json ? (*acting)->doubts_about(reply->lines, options.timeout()) : ReturnDoubts();
+  return AccountReading{std::move(*reply), std::move(doubts)};
 }
 
 }  // namespace keelhold::cli

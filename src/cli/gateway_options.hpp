@@ -27,8 +27,13 @@ std::string explain(ReadError error, const Gateway& gateway);
 
 Expected<MemberReading> read_member(ActingGateway& acting, Duration timeout);
 
+struct AccountReading {
+  AccountReply reply;
+  ReturnDoubts doubts;  // about its lines
+};
+
 // Fails unless the account could be read.
-Expected<AccountReply> read_account(const GatewayOptions& options, AccountId account, std::size_t lines,
+Expected<AccountReading> read_account(const GatewayOptions& options, AccountId account, std::size_t lines,
                                     Output& output);
 
 }  // namespace keelhold::cli

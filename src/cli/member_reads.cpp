@@ -47,8 +47,12 @@ Expected<> show_entry(const MemberOptions& options, ActingGateway& acting, Outpu
   if (!event)
     return failure("cannot read position {}: {}", options.number, explain(event.error(), acting.gateway));
   const MemberId member = acting.gateway.member().value();
-  output.json = as_in_http([&](JsonObject& json) { add_event(json, member, *event); });
-  output.say("{}", in_words(member, *event));
+  const ReturnDoubts doubts = acting.doubts_about(std::span(&*event, 1), options.timeout());
+  output.json = as_in_http([&](JsonObject& json) {
+    add_event(json, member, *event);
+    add_doubt(json, event->position, doubts);
+  });
+  output.say("{}", in_words(member, *event, doubts));
   return {};
 }
 

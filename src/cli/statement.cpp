@@ -11,12 +11,14 @@ struct StatementOptions : GatewayOptions {
   std::size_t count = 20;
 };
 
-void show(const StatementLine& line, AccountId account, Output& output) {
+void show(const StatementLine& line, AccountId account, const ReturnDoubts& doubts, Output& output) {
   const Entry& entry = line.entry;
   const std::string time = format_time(entry.time);
   if (output.as_json) {
-    output.json["transfers"].push_back(
-        as_in_http([&](JsonObject& json) { add_statement_line(json, line.position, entry); }));
+    output.json["transfers"].push_back(as_in_http([&](JsonObject& json) {
+      add_statement_line(json, line.position, entry);
+      add_doubt(json, line.position, doubts);
+    }));
   }
   const bool is_credit = entry.credit == account;
   output.say("{:>12}  {}  {:>14}  {} account {}", line.position, time,
@@ -25,12 +27,13 @@ void show(const StatementLine& line, AccountId account, Output& output) {
 }
 
 Expected<> run(const StatementOptions& options, Output& output) {
-  const auto reply = read_account(options, options.account, options.count, output);
-  KEELHOLD_TRY(reply);
+  const auto read = read_account(options, options.account, options.count, output);
+  KEELHOLD_TRY(read);
+  const auto& [reply, doubts] = *read;
   output.json["transfers"] = nlohmann::ordered_json::array();
-  for (const StatementLine& line : reply->lines) show(line, options.account, output);
-  output.json["has_older"] = reply->has_older();
-  if (reply->has_older()) output.say("There are older entries: ask for more with --limit.");
+  for (const StatementLine& line : reply.lines) show(line, options.account, doubts, output);
+  output.json["has_older"] = reply.has_older();
+  if (reply.has_older()) output.say("There are older entries: ask for more with --limit.");
   return {};
 }
 

@@ -18,9 +18,9 @@ std::string cursor_for(const Digest& salt, AccountId account, Position position)
 }
 
 void read_account(const Exchange& exchange, std::size_t lines, Position from,
-                  void (*add_rest)(JsonObject&, const Exchange&, const AccountReply&)) {
+                  void (*add_rest)(JsonObject&, const Exchange&, const AccountReply&, const ReturnDoubts&)) {
   const AccountId account = exchange.name.number;
-  const auto tell = [=](const ReadReply<AccountReply>& reply) {
+  const auto tell = [=](ReadReply<AccountReply> reply) {
     if (!reply) return exchange.respond(exchange.backend.failed(reply.error()));
     if (reply->verdict == Verdict::invalid)
       return exchange.respond(
@@ -30,27 +30,35 @@ void read_account(const Exchange& exchange, std::size_t lines, Position from,
           refusal({problems::forbidden,
                    fmt::format("Account {} is another institution's: ask its gateway.", account)}));
     }
-    JsonObject body = new_json_object();
-    add_number(body, "account", account);
-    add_number(body, "balance", reply->balance);
-    add_number(body, "position", reply->position);
-    add_rest(body, exchange, *reply);
-    exchange.respond(json_response(body));
+    const auto read = std::make_shared<AccountReply>(std::move(*reply));
+    check_returns(exchange.backend.gateway, read->lines, exchange.deadline, [=](const ReturnDoubts& doubts) {
+      JsonObject body = new_json_object();
+      add_number(body, "account", account);
+      add_number(body, "balance", read->balance);
+      add_number(body, "position", read->position);
+      add_rest(body, exchange, *read, doubts);
+      exchange.respond(json_response(body));
+    });
   };
   exchange.backend.gateway.statement(account, lines, exchange.deadline, tell, from);
 }
 
-void add_availability(JsonObject& body, const Exchange& /*exchange*/, const AccountReply& reply) {
+void add_availability(JsonObject& body, const Exchange& /*exchange*/, const AccountReply& reply,
+                      const ReturnDoubts& /*doubts*/) {
   add_number(body, "reserved", reply.reserved);
   add_number(body, "available", reply.balance - reply.reserved);
   body.emplace("state", to_string(reply.state));
 }
 
-void add_lines(JsonObject& body, const Exchange& exchange, const AccountReply& reply) {
+void add_lines(JsonObject& body, const Exchange& exchange, const AccountReply& reply,
+               const ReturnDoubts& doubts) {
   constexpr std::size_t usual_fields = 10;
   JsonArray& lines = body["transfers"].emplace_array();
-  for (const auto& [position, entry] : reply.lines)
-    add_statement_line(append_object(lines, usual_fields), position, entry);
+  for (const auto& [position, entry] : reply.lines) {
+    JsonObject& line = append_object(lines, usual_fields);
+    add_statement_line(line, position, entry);
+    add_doubt(line, position, doubts);
+  }
   if (reply.has_older())
     body.emplace("next_cursor", cursor_for(exchange.backend.cluster.id(), exchange.name.number, reply.older));
 }

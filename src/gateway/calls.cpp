@@ -1,7 +1,7 @@
 // The endpoints that make a call under an Idempotency-Key.
 
+#include "client/core/returns.hpp"
 #include "gateway/call_requests.hpp"
-#include "gateway/clearing_reads.hpp"
 #include "gateway/endpoints.hpp"
 #include "gateway/entry_json.hpp"
 

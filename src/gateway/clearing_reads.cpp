@@ -1,15 +1,6 @@
 #include "gateway/clearing_reads.hpp"
 
 namespace keelhold {
-namespace {
-
-bool is_returnable(const Entry& entry, std::optional<MemberId> member) {
-  const bool is_payment = entry.type() == EntryType::transfer || entry.type() == EntryType::capture;
-  const std::optional<MemberId> payee = entry.first_is_payee ? entry.first_member : entry.second_member;
-  return is_payment && entry.verdict == Verdict::ok && payee == member;
-}
-
-}  // namespace
 
 void read_window(Gateway& gateway, WindowNumber window, Time deadline, OnRead<WindowReading> done) {
   auto add_totals = [&gateway, deadline, done = std::move(done)](const ReadReply<Readings>& readings) {
@@ -28,22 +19,6 @@ void read_window(Gateway& gateway, WindowNumber window, Time deadline, OnRead<Wi
     });
   };
   gateway.read({ReadWindow{window}}, deadline, std::move(add_totals));
-}
-
-void complete_return(Gateway& gateway, ReturnPayment payment, Time deadline, OnRead<ReturnPayment> done) {
-  const Position original = payment.details.original;
-  auto complete = [&gateway, payment = std::move(payment),
-                   done = std::move(done)](const ReadReply<PageEntry>& proved) mutable {
-    if (!proved) return done(tl::unexpected(proved.error()));
-    const auto entry = decode_view(proved->view);
-    if (!entry || !is_returnable(*entry, gateway.member())) return done(tl::unexpected(ReadError::not_found));
-    payment.debit = entry->credit;
-    payment.credit = entry->debit;
-    payment.details.original_amount = entry->amount;
-    payment.details.original_time = entry->time;
-    done(std::move(payment));
-  };
-  gateway.entry_at(original, deadline, std::move(complete));
 }
 
 }  // namespace keelhold

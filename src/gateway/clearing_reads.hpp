@@ -10,8 +10,4 @@ namespace keelhold {
 // ended before the member joined.
 void read_window(Gateway& gateway, WindowNumber window, Time deadline, OnRead<WindowReading> done);
 
-// Fills in the accounts, and what the ledger takes on trust, from the proved entry at `details.original`. It
-// is `not_found` unless that is a settled transfer or capture to this member.
-void complete_return(Gateway& gateway, ReturnPayment payment, Time deadline, OnRead<ReturnPayment> done);
-
 }  // namespace keelhold

@@ -269,6 +269,20 @@ void add_event(JsonObject& json, MemberId member, const PageEntry& proved) {
   add_time(json, "time", head.time);
 }
 
+void add_doubt(JsonObject& json, Position position, const ReturnDoubts& doubts) {
+  const auto doubt = doubts.find(position);
+  if (doubt == doubts.end()) return;
+  if (doubt->second == ReturnDoubt::unchecked) {
+    json.emplace("unchecked", true);
+    return;
+  }
+  json["type"] = to_string(EntryType::transfer);
+  JsonValue claimed = std::move(json.at("original"));
+  json.erase("original");
+  json.erase("code");
+  json.emplace("false_original", std::move(claimed));
+}
+
 void add_member(JsonObject& json, const MemberReading& reading) {
   json.emplace("member", reading.member);
   json.emplace("status", reading.suspension ? "suspended" : "active");

@@ -3,6 +3,7 @@
 // Verdicts and entries as clients/openapi.yaml promises them. Every 64-bit number is a string, so that
 // JavaScript loses no digit.
 
+#include "client/core/returns.hpp"
 #include "gateway/json.hpp"
 #include "protocol/call.hpp"
 #include "protocol/command_result.hpp"
@@ -32,6 +33,8 @@ void add_statement_line(JsonObject& json, Position position, const Entry& entry)
 void add_entry(JsonObject& json, Position position, const Entry& entry);
 // An event of that member's feed. An entry from a later release has the type `unknown`.
 void add_event(JsonObject& json, MemberId member, const PageEntry& proved);
+// Corrects the event or statement line at that position, if it is a return in doubt.
+void add_doubt(JsonObject& json, Position position, const ReturnDoubts& doubts);
 
 void add_member(JsonObject& json, const MemberReading& reading);
 void add_totals(JsonObject& json, const WindowTotals& totals);

@@ -5,21 +5,35 @@
 #include "gateway/requests.hpp"
 
 namespace keelhold {
+namespace {
+
+void tell_page(const Exchange& exchange, const FeedEvents& page, const ReturnDoubts& doubts) {
+  constexpr std::size_t usual_fields = 16;
+  JsonObject body = new_json_object();
+  JsonArray& events = body["events"].emplace_array();
+  events.reserve(page.entries.size());
+  for (const PageEntry& entry : page.entries) {
+    JsonObject& event = append_object(events, usual_fields);
+    add_event(event, *exchange.backend.gateway.member(), entry);
+    add_doubt(event, entry.position, doubts);
+  }
+  body.emplace("next_after", to_string(page.next));
+  exchange.respond(json_response(body));
+}
+
+}  // namespace
 
 void get_events(const HttpRequest& request, Exchange exchange) {
   const auto query = read_events_query(request);
   if (!query) return exchange.respond(refusal(query.error()));
   Backend& backend = exchange.backend;
-  const auto tell = [&backend, respond = exchange.respond](const ReadReply<FeedEvents>& page) {
-    if (!page) return respond(backend.failed(page.error()));
-    constexpr std::size_t usual_fields = 15;
-    JsonObject body = new_json_object();
-    JsonArray& events = body["events"].emplace_array();
-    events.reserve(page->entries.size());
-    for (const PageEntry& entry : page->entries)
-      add_event(append_object(events, usual_fields), *backend.gateway.member(), entry);
-    body.emplace("next_after", to_string(page->next));
-    respond(json_response(body));
+  const Duration timeout = exchange.deadline - backend.runtime.now();
+  const auto tell = [&backend, exchange, timeout, wait = query->wait](ReadReply<FeedEvents> read) {
+    if (!read) return exchange.respond(backend.failed(read.error()));
+    const auto page = std::make_shared<FeedEvents>(std::move(*read));
+    const Time deadline = std::min<Time>(backend.runtime.now() + timeout, exchange.deadline + wait);
+    check_returns(backend.gateway, page->entries, deadline,
+                  [exchange, page](const ReturnDoubts& doubts) { tell_page(exchange, *page, doubts); });
   };
   backend.gateway.events(query->after, static_cast<u16>(query->limit), backend.runtime.now() + query->wait,
                          exchange.deadline + query->wait, tell);
@@ -27,13 +41,17 @@ void get_events(const HttpRequest& request, Exchange exchange) {
 
 void get_entry(const HttpRequest& /*request*/, Exchange exchange) {
   Gateway& gateway = exchange.backend.gateway;
-  gateway.entry_at(exchange.name.number, exchange.deadline,
-                   [&gateway, exchange](const ReadReply<PageEntry>& entry) {
-                     if (!entry) return exchange.respond(exchange.backend.failed(entry.error()));
-                     JsonObject body = new_json_object();
-                     add_event(body, *gateway.member(), *entry);
-                     exchange.respond(json_response(body));
-                   });
+  const auto tell = [&gateway, exchange](const ReadReply<PageEntry>& entry) {
+    if (!entry) return exchange.respond(exchange.backend.failed(entry.error()));
+    check_returns(gateway, {&*entry, 1}, exchange.deadline,
+                  [&gateway, exchange, entry](const ReturnDoubts& doubts) {
+                    JsonObject body = new_json_object();
+                    add_event(body, *gateway.member(), *entry);
+                    add_doubt(body, entry->position, doubts);
+                    exchange.respond(json_response(body));
+                  });
+  };
+  gateway.entry_at(exchange.name.number, exchange.deadline, tell);
 }
 
 void get_entry_receipt(const HttpRequest& /*request*/, Exchange exchange) {

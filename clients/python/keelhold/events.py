@@ -29,6 +29,8 @@ class PaymentEvent(Event, Movement):
     """A `transfer`, `hold`, `capture`, `void`, `expiry` or `return`. Money moved only if it is `settled`."""
     debit_member: int
     expires_at: datetime | None = None
+    false_original: int | None = None  # of a transfer whose payer falsely called it a return of that position
+    unchecked: bool = False  # of a return whose original could not be read in time
 
     def balance_changes(self, member: int) -> dict[int, int]:
         sides = (self.debit_member, self.debit, -self.amount), (self.credit_member, self.credit, self.amount)

@@ -33,6 +33,8 @@ class StatementLine(Movement):
     position: int
     time: datetime
     type: str = "transfer"
+    false_original: int | None = None  # of a transfer whose payer falsely called it a return of that position
+    unchecked: bool = False  # of a return whose original could not be read in time
     gateway: int | None = None
     id: int | None = None
 

@@ -48,7 +48,8 @@ const FOLLOW_WAIT_SECONDS = 20;
 const FOLLOW_WAIT_GROWTH = 1.01;
 const BIG_FIELDS = new Set([
   "id", "debit", "credit", "amount", "position", "account", "balance", "reserved", "available", "sequence", "timeout", "hold",
-  "original", "count", "net_debit_cap", "max_accounts", "max_holds", "max_returns", "window", "sum", "net", "funded", "defunded", "debt",
+  "original", "false_original", "count", "net_debit_cap", "max_accounts", "max_holds", "max_returns", "window", "sum", "net",
+  "funded", "defunded", "debt",
 ]);
 const VERDICTS = new Set(["settled", "pending", "done", "declined", "discarded"]);
 

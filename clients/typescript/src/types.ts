@@ -94,6 +94,10 @@ interface Journalled {
   id?: bigint;
   /** In an event of such a call: the gateway whose key signed it. */
   signer?: number;
+  /** Of a transfer whose payer falsely called it a return of that position. */
+  false_original?: bigint;
+  /** Of a return whose original could not be read in time. */
+  unchecked?: true;
 }
 
 export interface StatementLine extends Payment, Journalled {

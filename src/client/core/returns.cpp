@@ -1,0 +1,90 @@
+#include "client/core/returns.hpp"
+
+namespace keelhold {
+namespace {
+
+// Searches beyond these wait, so that a page of returns leaves room for the gateway's other reads.
+constexpr std::size_t max_searches = 32;
+
+bool is_settled_payment(const Entry& entry) {
+  const bool is_payment = entry.type() == EntryType::transfer || entry.type() == EntryType::capture;
+  return is_payment && entry.verdict == Verdict::ok;
+}
+
+bool is_returnable(const Entry& entry, std::optional<MemberId> member) {
+  const std::optional<MemberId> payee = entry.first_is_payee ? entry.first_member : entry.second_member;
+  return is_settled_payment(entry) && payee == member;
+}
+
+bool agrees(const Entry& back, const Entry& original) {
+  const ReturnDetails& claim = std::get<tail::Return>(back.tail).details;
+  return is_settled_payment(original) && back.debit == original.credit && back.credit == original.debit &&
+         claim.original_amount == original.amount && claim.original_time == original.time;
+}
+
+struct Check {
+  Gateway& gateway;
+  Time deadline;
+  OnDoubts done;
+  std::map<Position, std::vector<StatementLine>> waiting;  // by original
+  std::size_t searches = 0;
+  ReturnDoubts doubts;
+};
+
+// Both parties of a true return are its original's, so either finds that in its own feed.
+void search_more(const std::shared_ptr<Check>& check) {
+  if (check->waiting.empty() && check->searches == 0) return check->done(check->doubts);
+  for (; !check->waiting.empty() && check->searches < max_searches; ++check->searches) {
+    auto next = check->waiting.extract(check->waiting.begin());
+    auto compare = [check, returns = std::move(next.mapped())](const ReadReply<PageEntry>& proved) {
+      const auto original = proved ? decode_view(proved->view) : failure("it was not read");
+      const bool is_known = original || (!proved && proved.error() == ReadError::not_found);
+      for (const auto& [position, back] : returns) {
+        if (!original || !agrees(back, *original))
+          check->doubts[position] = is_known ? ReturnDoubt::false_claim : ReturnDoubt::unchecked;
+      }
+      --check->searches;
+      search_more(check);
+    };
+    check->gateway.entry_at(next.key(), check->deadline, std::move(compare));
+  }
+}
+
+}  // namespace
+
+void complete_return(Gateway& gateway, ReturnPayment payment, Time deadline, OnRead<ReturnPayment> done) {
+  const Position original = payment.details.original;
+  auto complete = [&gateway, payment = std::move(payment),
+                   done = std::move(done)](const ReadReply<PageEntry>& proved) mutable {
+    if (!proved) return done(tl::unexpected(proved.error()));
+    const auto entry = decode_view(proved->view);
+    if (!entry || !is_returnable(*entry, gateway.member())) return done(tl::unexpected(ReadError::not_found));
+    payment.debit = entry->credit;
+    payment.credit = entry->debit;
+    payment.details.original_amount = entry->amount;
+    payment.details.original_time = entry->time;
+    done(std::move(payment));
+  };
+  gateway.entry_at(original, deadline, std::move(complete));
+}
+
+void check_returns(Gateway& gateway, std::span<const StatementLine> lines, Time deadline, OnDoubts done) {
+  const auto check = std::make_shared<Check>(Check{gateway, deadline, std::move(done)});
+  for (const StatementLine& line : lines) {
+    const auto* back = std::get_if<tail::Return>(&line.entry.tail);
+    if (back != nullptr && line.entry.verdict == Verdict::ok)
+      check->waiting[back->details.original].push_back(line);
+  }
+  search_more(check);
+}
+
+void check_returns(Gateway& gateway, std::span<const PageEntry> events, Time deadline, OnDoubts done) {
+  std::vector<StatementLine> returns;
+  for (const PageEntry& event : events) {
+    if (event.view.head.type != static_cast<u8>(EntryType::return_payment)) continue;
+    if (auto entry = decode_view(event.view)) returns.push_back({event.position, std::move(*entry)});
+  }
+  check_returns(gateway, returns, deadline, std::move(done));
+}
+
+}  // namespace keelhold

@@ -1,0 +1,88 @@
+// W1310: the ledger settles a return whatever it claims, so whoever reads one compares it with its original.
+
+#include "client/core/returns.hpp"
+
+#include "unit/client/gateway_fixture.hpp"
+
+namespace keelhold::fakes {
+namespace {
+
+class Returns : public OneGateway {
+ protected:
+  // Member 1 truly returns a part of a new payment from account 0.
+  ReturnPayment true_return() {
+    std::optional<ReadReply<ReturnPayment>> whole;
+    const Position original = pay({0, 1, 5}).position;
+    complete_return(*other, {.amount = 1, .details = {.original = original, .code = {'A', 'C', '0', '4'}}},
+                    in(10s), [&](auto told) { whole = std::move(told); });
+    return await(whole).value();
+  }
+
+  Position settle(const ReturnPayment& back) {
+    std::optional<TransferReply> reply;
+    other.pay({.key = fmt::format("return-{}", ++keys_), .operations = {back}}, in(10s),
+              [&](auto told) { reply = told.front(); });
+    EXPECT_EQ(await(reply).verdict, Verdict::ok);
+    return await(reply).position;
+  }
+
+  std::vector<PageEntry> feed() {
+    return ask<FeedEvents>(&Gateway::events, FeedCursor{}, u16{1000}, in(0s), in(10s)).value().entries;
+  }
+
+  ReturnDoubts doubts_about(const auto& entries) {
+    std::optional<ReturnDoubts> doubts;
+    check_returns(*gateway(), entries, in(10s), [&](const ReturnDoubts& told) { doubts = told; });
+    return await(doubts);
+  }
+
+  TestGateway other{service, trust, 1, true};
+
+ private:
+  int keys_ = 0;
+};
+
+TEST_F(Returns, OnlyOneThatAgreesWithItsOriginalIsBelieved) {
+  const ReturnPayment honest = true_return();
+  const Position first_return = settle(honest);
+  const Position declined = pay({0, 1, 2 * opening_balance}).position;
+  std::optional<Position> foreign;
+  ASSERT_TRUE(other.transfer(std::vector{Payment{3, 1, 5}}, never,
+                             [&](auto told) { foreign = told.front().position; }));
+  await(foreign);
+
+  std::vector lies(8, honest);
+  lies[0].details.original_amount = 500;
+  lies[0].amount = 100;
+  lies[1].details.original_time -= 1us;
+  lies[2].debit = 3;
+  lies[3].credit = 2;
+  lies[4].details.original = first_return;
+  lies[5].details.original = declined;
+  lies[6].details.original = await(foreign);
+  lies[7].details.original_amount = 4;
+  // The first would use up what may be returned.
+  std::ranges::reverse(lies);
+  ReturnDoubts expected;
+  for (const ReturnPayment& lie : lies) expected[settle(lie)] = ReturnDoubt::false_claim;
+  // More than are sought at once.
+  for (int count = 0; count < 40; ++count) settle(true_return());
+
+  EXPECT_EQ(doubts_about(feed()), expected);
+  const auto to_account_2 = doubts_about(read(2, 100).value().lines);
+  EXPECT_TRUE(to_account_2.size() == 1 && expected.contains(to_account_2.begin()->first));
+}
+
+TEST_F(Returns, OneWhoseOriginalIsLostIsUncheckedAndStopsNoFeed) {
+  const Position position = settle(true_return());
+  const std::vector<PageEntry> events = feed();
+  for (Manners& manners : service.manners) {
+    manners.misread = [](ToDoor& message) {
+      if (auto* asked = std::get_if<ReadPage>(&message)) asked->page.start = EntriesFrom{99};
+    };
+  }
+  EXPECT_EQ(doubts_about(events), (ReturnDoubts{{position, ReturnDoubt::unchecked}}));
+}
+
+}  // namespace
+}  // namespace keelhold::fakes
