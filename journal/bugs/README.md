@@ -203,6 +203,17 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W1200: `pay-file` calls rows unpaid that a dead run still pays](w1200-unpaid-rows-are-paid-later.md)
 - [W1201: `pay-file` skips a short row between ditto marks in the first column](w1201-ditto-marks-in-the-first-column.md)
 - [W1204: The C++ library takes an empty key](w1204-the-library-takes-an-empty-key.md)
+- [W1300: A command pays an HTTP key again](w1300-a-command-pays-an-http-key-again.md)
+- [W1301: A forked worker gets another's verdict](w1301-a-forked-worker-gets-anothers-verdict.md)
+- [W1302: pay-file pays what its file contradicts](w1302-pay-file-pays-what-its-file-contradicts.md)
+- [W1303: A body is run as a request](w1303-a-body-is-run-as-a-request.md)
+- [W1304: A payer's text becomes a formula](w1304-a-payers-text-becomes-a-formula.md)
+- [W1305: A failed search gives a 404](w1305-a-failed-search-gives-a-404.md)
+- [W1306: Behind a proxy, one caller stops all payments, and a follower dies](w1306-behind-a-proxy.md)
+- [W1307: A member cannot see which gateway paid](w1307-a-member-cannot-see-which-gateway-paid.md)
+- [W1308: The OpenAPI file and the TypeScript package mislead](w1308-the-clients-files-mislead.md)
+- [W1309: pay-file refuses ordinary files](w1309-pay-file-refuses-ordinary-files.md)
+- [W1310: A return's claim is taken on trust](w1310-a-returns-claim-is-taken-on-trust.md)
 - [W1320: A backup that cannot be restored passes its test](w1320-a-backup-with-a-gap-passes-its-test.md)
 - [W1321: A bucket that can hide its objects is called sealed](w1321-a-bucket-that-can-hide-objects-is-called-sealed.md)
 - [W1322: Junk hides an object in a bucket](w1322-junk-hides-an-object-in-a-bucket.md)
