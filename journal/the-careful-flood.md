@@ -3,7 +3,7 @@
 Topic: Ordering
 
 **The problem.** At seven seats, `flood-carefully` gave a p99 of 72, 344 and 348 ms in three runs of 55c63f28, with waits of up to 1.4 s. With no attacker it was 25.
-We found three causes and wrote a fix for each. **None of the fixes is in the product:** they were not timed in their final form, and nine scenarios fail with them.
+We found three causes and wrote a fix for each. They waited as a patch, since they were not timed in their final form, and nine scenarios failed with them. [A later entry](what-a-flood-is-served.md) says what went in for the second and third.
 
 Figures are at peak through rebuilds, with a period of 20 s, on 32 EPYC cores with one disk, and with [switches](alternatives/careful-flood-switches.patch) on f2eb8bd3. Times are in ms.
 **Each is one unchecked run of 12 to 16 s,** unless said. The host withheld up to 0.6 cores. Seats 2 and 3 are hostile, or seat 2 of four, and seat 0 leads at first.

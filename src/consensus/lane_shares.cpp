@@ -29,6 +29,15 @@ static_assert(max_unpaid_bytes <= most_bytes);
 constexpr u64 max_paid_bytes_per_seat = most_bytes / 2;
 // More than a real request takes besides its operations. One that is never executed may be padded at will.
 constexpr u64 bytes_per_request = 1 * kib;
+// A seat is idle if it has under a sixteenth of the payments that f + 1 others have, and they have 1,000 a
+// second each.
+constexpr u64 idle_fraction = 16;
+constexpr u64 min_paid_requests_of_busy_seat = 100;
+// An idle seat pauses this long after a full batch, and a quarter as long after half of one. For the batches
+// that one member's guaranteed quota makes at an honest door, that is less than the allowance takes anyway.
+constexpr Duration pause_after_full_batch = 400ms;
+// So that the small batches of its doors wait for nothing.
+constexpr Duration pause_ignored = 20ms;
 // Work is counted in these parts, so that rounding loses little as it fades.
 constexpr u64 parts = 64;
 
@@ -52,6 +61,13 @@ void LaneShares::charge(const Batch& batch) {
   recent_bytes_[batch.lane.seat] +=
       parts * std::max<u64>({batch.bytes(), batch.size() * limits::least_request_bytes,
                              batch.operations() * limits::min_operation_bytes});
+  if (!is_idle(batch.lane.seat)) return;
+  const auto percent_full = static_cast<Duration::rep>(std::max<u64>(
+      100 * batch.bytes() / limits::batch_bytes, 100 * batch.operations() / limits::batch_operations));
+  const Duration pause = pause_after_full_batch * percent_full * percent_full / 10'000;
+  // Batches that others have vouched for are logged even during a pause, and must not add up.
+  Time& until = paused_until_[batch.lane.seat];
+  until = std::min(std::max(until, advanced_to_) + pause, advanced_to_ + pause_after_full_batch);
 }
 
 void LaneShares::on_paid(Seat seat, PaidWork work) {
@@ -64,6 +80,21 @@ bool LaneShares::carries_payments(Seat seat) const {
   return recent_requests_[seat] <= parts * request_allowance + paid_requests_[seat] * 3 / 2 &&
          recent_operations_[seat] <= parts * least_operation_allowance + paid_operations_[seat] * 3 / 2 &&
          recent_bytes_[seat] <= parts * max_paid_bytes_per_seat;
+}
+
+// By its operations, since a payroll has few requests.
+bool LaneShares::is_idle(Seat seat) const {
+  const u64 of_others = nth_highest(paid_requests_, rank_);
+  return of_others >= parts * min_paid_requests_of_busy_seat &&
+         paid_operations_[seat] * idle_fraction < of_others;
+}
+
+// Including those that are not executed yet.
+std::vector<u64> LaneShares::unpaid_requests() const {
+  std::vector<u64> unpaid(recent_requests_.size());
+  std::ranges::transform(recent_requests_, paid_requests_, unpaid.begin(),
+                         [](u64 recent, u64 paid) { return recent - std::min(recent, paid); });
+  return unpaid;
 }
 
 bool LaneShares::is_within_reserve(Seat seat) const {
@@ -79,6 +110,7 @@ bool LaneShares::has_room_in_cluster(Seat seat, u64 ceiling) const {
 }
 
 bool LaneShares::has_room(Seat seat) const {
+  if (paused_until_[seat] > advanced_to_ + pause_ignored && is_idle(seat)) return false;
   if (carries_payments(seat)) return has_room_in_cluster(seat, most_bytes);
   if (!has_room_in_cluster(seat, max_unpaid_bytes)) return false;
   if (recent_requests_[seat] > parts * most_requests) return false;
@@ -86,7 +118,7 @@ bool LaneShares::has_room(Seat seat) const {
   const auto is_within = [&](const std::vector<u64>& recent, u64 allowance) {
     return recent[seat] <= allowance || recent[seat] <= allowance + nth_highest(recent, rank_) * 3 / 2;
   };
-  if (!is_within(recent_requests_, parts * request_allowance) && !is_within_reserve(seat)) return false;
+  if (!is_within(unpaid_requests(), parts * request_allowance) && !is_within_reserve(seat)) return false;
   if (recent_operations_[seat] <= parts * least_operation_allowance) return true;
   const u64 yielded = std::min(nth_highest(recent_requests_, rank_) * operations_yielded_per_request,
                                parts * (most_operation_allowance - least_operation_allowance));

@@ -22,6 +22,10 @@ struct PaidWork {
 // Those limits are for work that a door can make up. A seat whose work mostly turns out to be payments meets
 // only the ceiling that catching up sets. See journal/ceilings-for-paid-work.md.
 //
+// A request that pays earns no other seat a share. And a seat that carries next to no payments while others
+// do pauses after each large batch, since every payment in the same block waits for that batch. Its first
+// payments end the pause. See journal/the-careful-flood.md.
+//
 // Requests and operations are counted apart, or a share of the first would buy a flood of the second.
 class LaneShares {
  public:
@@ -31,7 +35,8 @@ class LaneShares {
         recent_operations_(cluster.seats()),
         recent_bytes_(cluster.seats()),
         paid_requests_(cluster.seats()),
-        paid_operations_(cluster.seats()) {}
+        paid_operations_(cluster.seats()),
+        paused_until_(cluster.seats()) {}
 
   void advance_to(Time now);
   void charge(const Batch& batch);
@@ -43,6 +48,8 @@ class LaneShares {
  private:
   static constexpr Duration step = 1ms;
 
+  bool is_idle(Seat seat) const;
+  std::vector<u64> unpaid_requests() const;
   bool is_within_reserve(Seat seat) const;
   bool carries_payments(Seat seat) const;
   bool has_room_in_cluster(Seat seat, u64 ceiling) const;
@@ -53,6 +60,7 @@ class LaneShares {
   std::vector<u64> recent_bytes_;
   std::vector<u64> paid_requests_;
   std::vector<u64> paid_operations_;
+  std::vector<Time> paused_until_;
   Time advanced_to_;
 };
 

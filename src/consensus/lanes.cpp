@@ -18,6 +18,7 @@ Lanes::Lanes(const Context& context, const SummaryTable& summaries, const Tips& 
     : context_(context),
       summaries_(summaries),
       recent_(context.cluster.seats()),
+      served_(context.cluster),
       shares_(context.cluster),
       authenticator_(context, summaries),
       fetcher_(context),
@@ -37,6 +38,7 @@ void Lanes::append_records(std::vector<OrderingRecord>& records) const {
 
 void Lanes::go_on_from(const Lanes& earlier) {
   is_full_ = earlier.is_full_;
+  shares_ = earlier.shares_;
   for (const auto& [id, lane] : earlier.lanes_) {
     if (lane.rhythm().is_steady(context_.slots(), context_.now())) lane_of(id).rhythm() = lane.rhythm();
   }

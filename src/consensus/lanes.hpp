@@ -3,6 +3,7 @@
 #include "consensus/batch_authenticator.hpp"
 #include "consensus/gap_fetcher.hpp"
 #include "consensus/lane_shares.hpp"
+#include "consensus/served_batches.hpp"
 
 namespace keelhold {
 
@@ -16,6 +17,7 @@ class Lanes {
   void restore(const SharedBatch& batch);
   void append_records(std::vector<OrderingRecord>& records) const;
   // Steady lanes stay so, or a new epoch's first dozen slots would each close on the first batch to come.
+  // Shares go on too, or each handover would give a flood a fresh one.
   void go_on_from(const Lanes& earlier);
   // Of history that too few stores hold. The replica then vouches for no new batch that would add to it.
   void set_full(bool is_full) { is_full_ = is_full; }
@@ -30,6 +32,7 @@ class Lanes {
   void on_batch(const Lease& from, const SharedBatch& batch);
   // The batches to send in reply.
   std::vector<SharedBatch> on_fetch(const FetchBatches& fetch) const;
+  ServedBatches& served() { return served_; }
   LaneReport on_query(const LaneQuery& query) const;
   // The outcome of an Effects::RequestCheck.
   void on_checked(CheckId id, std::optional<u32> forged) { authenticator_.on_checked(id, forged, lanes_); }
@@ -76,6 +79,7 @@ class Lanes {
   const SummaryTable& summaries_;
   std::map<LaneId, Lane> lanes_;
   std::vector<RecentBatches> recent_;  // by seat
+  ServedBatches served_;
   LaneShares shares_;
   BatchAuthenticator authenticator_;
   GapFetcher fetcher_;

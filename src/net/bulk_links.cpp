@@ -31,11 +31,13 @@ PeerCarrier::Handlers BulkLinks::handlers() {
           .on_overflow = on_overflow};
 }
 
-void BulkLinks::on_peer_up(PeerId peer, const LeaseTerms& terms, bool dialled_here, PeerCarrier& carrier) {
+void BulkLinks::on_peer_up(PeerId peer, const LeaseTerms& terms, bool dialled_here, PeerCarrier& carrier,
+                           PeerCarrier::Price price) {
   Peer& added = peers_[peer];
   added.host = {.seat = terms.seat, .address = terms.addresses.peers};
   added.key = terms.key;
   added.carrier = &carrier;
+  added.price = std::move(price);
   if (!dialled_here) return;
   added.redial.emplace(loop_, [this, peer] { dial(peer); });
   dial(peer);
@@ -86,7 +88,7 @@ void BulkLinks::attach(PeerId id, Session session) {
   const PeerCarrier::Id connection = ++connections_made_;
   peer.connection = connection;
   owners_[connection] = id;
-  peer.carrier->attach(connection, std::move(session), peer.host.seat);
+  peer.carrier->attach(connection, std::move(session), peer.host.seat, peer.price);
 }
 
 void BulkLinks::detach(Peer& peer) {

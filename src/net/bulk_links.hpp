@@ -20,7 +20,8 @@ class BulkLinks {
   // For each carrier that on_peer_up() is given.
   PeerCarrier::Handlers handlers();
 
-  void on_peer_up(PeerId peer, const LeaseTerms& terms, bool dialled_here, PeerCarrier& carrier);
+  void on_peer_up(PeerId peer, const LeaseTerms& terms, bool dialled_here, PeerCarrier& carrier,
+                  PeerCarrier::Price price);
   void on_peer_down(PeerId peer);
   // From a caller that showed a BulkHello. It is hung up on unless it has also dialled a link that is up.
   void admit(const LeaseTerms& caller, Session session);
@@ -38,6 +39,7 @@ class BulkLinks {
     PeerAt host;
     PublicKey key{};
     PeerCarrier* carrier = nullptr;
+    PeerCarrier::Price price;
     std::optional<PeerCarrier::Id> connection;
     // At the end that dials.
     std::optional<Dial> dial;

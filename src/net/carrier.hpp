@@ -43,6 +43,9 @@ class Carrier {
   // A new connection starts no better off than the worst of its account, or calling again would beat the
   // pace. When memory runs short, a connection of the account that holds the most is closed.
   using Account = u32;
+  // What a message takes from its connection's pace, besides its frame and bytes. Called on the carrier's
+  // thread.
+  using Price = std::function<Duration(const Incoming&)>;
 
   // They may still be called for a connection after close().
   struct Handlers {
@@ -72,16 +75,18 @@ class Carrier {
     if (thread_) thread_->join();
   }
 
-  void attach(Id id, Session session, Account account = 0) {
-    on_own_loop([this, id, account, held = std::make_shared<Session>(std::move(session))] {
+  void attach(Id id, Session session, Account account = 0, Price price = {}) {
+    on_own_loop([this, id, account, price = std::move(price),
+                 held = std::make_shared<Session>(std::move(session))] {
       FrameHandlers handlers{[this, id](ByteView frame) { on_frame(id, frame); },
                              [this, id](const Error& reason) { end(id, reason); }};
       if (rules_.pace) handlers.on_scraps = [this, id](std::size_t count) { on_scraps(id, count); };
       handlers.on_holding = [this, id] { holders_.insert(id); };
       holders_.insert(id);
-      inherit(
-          lines_.try_emplace(id, loop(), std::move(*held), rules_.frames, std::move(handlers)).first->second,
-          account);
+      Line& line =
+          lines_.try_emplace(id, loop(), std::move(*held), rules_.frames, std::move(handlers)).first->second;
+      line.price = price;
+      inherit(line, account);
     });
   }
 
@@ -180,6 +185,7 @@ class Carrier {
     bool held = false;                 // by the inbox
     Account account = 0;
     Allowance allowance{ReadingPace::most_saved};
+    Price price;
     Time bulk_awaited_until;
     std::unique_ptr<Timer> rest;  // while the allowance is spent, or the logic wants it so
     bool sent_since_sweep = false;
@@ -384,6 +390,7 @@ class Carrier {
   void accept(Id id, Decoded decoded) {
     keep_pace(*find(id), decoded.cost);
     if (!decoded.event) return end(id, decoded.event.error());
+    if (Line& sender = *find(id); sender.price) charge(sender, sender.price(*decoded.event));
     make_room();
     Line* line = find(id);
     if (line == nullptr || push(id, line->account, std::move(decoded))) return;

@@ -92,7 +92,7 @@ struct Mesh::State {
         std::span<const AddedHost> added_hosts)
       : loop(logic_loop),
         verifier(cluster),
-        own_role(identity.lease.terms.role),
+        own(identity.lease.terms),
         credentials(credentials_of(cluster, identity, loop)),
         directory(cluster, identity.lease, added_hosts),
         bulk(loop, handshaker, {.key = identity.key, .hello = encode(BulkHello{identity.lease})},
@@ -104,9 +104,9 @@ struct Mesh::State {
       added.links = std::make_unique<PeerCarrier>("mesh-history", loop, for_links, handlers());
       if (for_bulk) added.bulk = std::make_unique<PeerCarrier>("mesh-bulk", loop, *for_bulk, bulk.handlers());
     };
-    if (own_role == Role::vault) add_carriers(vault_rules(), std::nullopt);
-    if (own_role == Role::door) add_carriers(urgent_rules(pace_of_results), bulk_rules(pace_of_history));
-    if (own_role != Role::replica) return;
+    if (own.role == Role::vault) add_carriers(vault_rules(), std::nullopt);
+    if (own.role == Role::door) add_carriers(urgent_rules(pace_of_results), bulk_rules(pace_of_history));
+    if (own.role != Role::replica) return;
     add_carriers(bulk_rules(pace_of_history), std::nullopt);
     add_carriers(urgent_rules(pace_of_replicas(cluster)), bulk_rules(pace_of_bulk));
     add_carriers(from_doors(urgent_rules(pace_of_doors)), from_doors(bulk_rules(pace_of_queries)));
@@ -127,7 +127,7 @@ struct Mesh::State {
   // A replica has other carriers for vaults and for doors than for replicas, so that neither history nor
   // requests use up the memory or the pace of votes. The other roles have only one kind of peer.
   std::size_t carrier_for(const LeaseTerms& peer) const {
-    if (own_role != Role::replica || peer.role == Role::vault) return 0;
+    if (own.role != Role::replica || peer.role == Role::vault) return 0;
     return peer.role == Role::replica ? 1 : 2;
   }
 
@@ -179,7 +179,12 @@ struct Mesh::State {
     if (displaced) drop(*displaced, "a newer link takes its place");
     const PeerId peer = new_peer_id(lease);
     versions[peer] = session.version;
-    carrier_of(peer).attach(peer, std::move(session), lease.terms.seat);
+    const auto price = [prices =
+                            RequestPrices(verifier.cluster(), own, lease.terms)](const MeshFrame& frame) {
+      const auto* message = std::get_if<PeerMessage>(&frame);
+      return message != nullptr ? prices.of(*message) : Duration{};
+    };
+    carrier_of(peer).attach(peer, std::move(session), lease.terms.seat, price);
     // A seat may have dozens of such links, and the kernel lets each hold megabytes.
     if (lease.terms.role == Role::vault) carrier_of(peer).count_kernel_bytes(peer);
     if (LinkedLeases news{directory.news(lease.terms)}; !news.leases.empty()) {
@@ -189,7 +194,7 @@ struct Mesh::State {
     }
     directory.on_up(peer, lease, dialled_here, loop.now());
     if (const auto& for_bulk = carriers[carrier_for(lease.terms)].bulk)
-      bulk.on_peer_up(peer, lease.terms, dialled_here, *for_bulk);
+      bulk.on_peer_up(peer, lease.terms, dialled_here, *for_bulk, price);
     timer.set(directory.next_due());
     logic->on_peer_up(peer, lease);
   }
@@ -258,7 +263,7 @@ struct Mesh::State {
 
   LogicLoop& loop;
   Verifier verifier;
-  Role own_role;
+  LeaseTerms own;
   Credentials credentials;
   MeshDirectory directory;
   PeerLogic* logic = nullptr;

@@ -65,6 +65,31 @@ inline bool is_bulk(const PeerMessage& message) {
   return std::holds_alternative<HistoryMessage>(message);
 }
 
+// What a request takes from its connection's pace, besides its frame. The server's own limits bound what it
+// answers, but refusing is work too, so a request that it could not afford is not even read.
+//
+// A replica asks other seats for history only while its own seat lacks it, and a vault looks nothing up. So
+// f seats together have 500 such requests a second read by each process, and one seat 1,500 by all vaults.
+class RequestPrices {
+ public:
+  RequestPrices() = default;
+  RequestPrices(const Cluster& cluster, const LeaseTerms& reader, const LeaseTerms& sender)
+      : look_up_(sender.seat != reader.seat ? 2ms * static_cast<Duration::rep>(cluster.f()) : 0ms),
+        copy_(sender.role == Role::replica ? look_up_ : 0ms) {}
+
+  [[nodiscard]] Duration of(const PeerMessage& message) const {
+    const auto* history = std::get_if<HistoryMessage>(&message);
+    if (std::get_if<LookUp>(history) != nullptr) return look_up_;
+    const bool copies =
+        std::get_if<FetchRoots>(history) != nullptr || std::get_if<FetchChunks>(history) != nullptr;
+    return copies ? copy_ : 0ms;
+  }
+
+ private:
+  Duration look_up_{};
+  Duration copy_{};
+};
+
 inline constexpr Duration bulk_awaited_for = 1s;
 
 inline bool asks_for_bulk(const PeerMessage& message) {

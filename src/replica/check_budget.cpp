@@ -5,7 +5,7 @@
 namespace keelhold {
 
 CheckBudget::Account CheckBudget::account_for(const PeerMessage& message, bool from_leader) {
-  if (std::holds_alternative<Equivocation>(message)) return Account::hearsay;
+  if (std::holds_alternative<Equivocation>(message)) return Account::accusations;
   if (std::get_if<RollAnswer>(std::get_if<RecoveryMessage>(&message)) != nullptr) return Account::hearsay;
   const auto* ordering = std::get_if<OrderingMessage>(&message);
   if (ordering == nullptr) return Account::none;

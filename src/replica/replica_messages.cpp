@@ -14,6 +14,10 @@ constexpr Duration quick_sync = 3ms;
 // When two processes dial each other at once, one may close the spare link before the other has the one that
 // stays. So the end of a younger link is no sign that its peer has died.
 constexpr Duration link_settles_after = 250ms;
+// An honest seat asks for a batch again only if the reply was lost, and the thread that votes must send it.
+constexpr std::size_t times_dearer_again = 20;
+// Finding a batch and framing it is as much work as sending this many bytes.
+constexpr std::size_t min_served_bytes = 2 * kib;
 
 // Between a replica and a lane's writer, in either direction.
 bool concerns_a_writer(const PeerMessage& message) {
@@ -114,6 +118,10 @@ void Replica::on_writer_message(PeerId from, const Lease& writer, PeerMessage me
 
 void Replica::on_message(PeerId from, Peer& peer, const OrderingMessage& message) {
   if (const auto* fetch = std::get_if<FetchBatches>(&message)) on_fetch_batches(from, peer, *fetch);
+  // A vote says how far its sender has executed, so a replica cannot both vote and be served as a laggard.
+  if (const auto* vote = std::get_if<Prepare>(&message);
+      vote != nullptr && vote->ballot.height.value > limits::pipeline_depth)
+    peer.executed = std::max(peer.executed.value_or(Height{}), vote->ballot.height - limits::pipeline_depth);
   epochs().on_message(peer.lease, message);
   pipeline_.carry_out_effects();  // now, so that checking an accusation is charged to its sender
 }
@@ -184,7 +192,8 @@ void Replica::on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches
   std::size_t bytes = 0;
   for (const SharedBatch& found : ordering->lanes().on_fetch(fetch)) {
     peers_.send(from, found);
-    bytes += found->bytes();
+    const bool is_again = ordering->lanes().served().add(found->digest(), peer.lease.terms.seat);
+    bytes += std::max(found->bytes(), min_served_bytes) * (is_again ? times_dearer_again : 1);
   }
   supplier_.charge(peer.lease, bytes);
 }

@@ -121,6 +121,7 @@ class GreedyReplicas : public Attacks, public testing::WithParamInterface<Seat> 
       const auto* slice = as<Chunks>(message);
       const auto* contents = as<Contents>(message);
       const bool serves = is<Piece>(message) || is<Manifest>(message) || is<Blocks>(message) ||
+                          is<SharedBatch>(message) || is<LookedUp>(message) ||
                           (contents != nullptr && !contents->batches.empty()) ||
                           (slice != nullptr && !slice->chunks.empty());
       replies += serves && is_victim(from) ? 1 : 0;
@@ -183,6 +184,41 @@ TEST_P(GreedyReplicas, TogetherGetNoMoreHistoryThanOneAmongFour) {
   const std::size_t bytes = served(Role::vault, HistoryMessage{whole}) * nominal_segment_bytes(shape);
   EXPECT_GT(bytes, 15 * mib / 4);
   EXPECT_LT(bytes, 8 * mib);
+}
+
+TEST_P(GreedyReplicas, SayHowFarTheyHaveExecutedByVoting) {
+  begin_with_hidden_heights();
+  const CheckpointName checkpoint = next_from<Standing>(1).value().checkpoints.at(0);
+  order_blocks_through({limits::pipeline_depth + 5});
+  stage().run_for(100ms);
+  EXPECT_EQ(served(Role::replica, FetchContents{.first = {1}, .length = 4 * limits::least_block_bytes}), 0U);
+  EXPECT_EQ(served(Role::replica, FetchPiece{checkpoint, 0}), 0U);
+}
+
+TEST_P(GreedyReplicas, AreSeldomSentABatchThatTheyHaveHad) {
+  begin(GetParam());
+  member().pay(std::vector(1000, Payment{.debit = 0, .credit = 1, .amount = 1}));
+  SharedBatch largest;
+  stage().on_send = [&](const FakeNode& /*from*/, const PeerMessage& message) {
+    const auto* batch = as<SharedBatch>(message);
+    if (batch != nullptr && (!largest || (*batch)->bytes() > largest->bytes())) largest = *batch;
+  };
+  ASSERT_TRUE(settles());
+  stage().on_send = nullptr;
+  ASSERT_GT(largest->bytes(), 25 * kib);
+  const FetchBatches fetch{largest->epoch, largest->number - 1, largest->tip()};
+  const std::size_t bytes = served(Role::replica, fetch) * largest->bytes() / stage().cluster().f();
+  EXPECT_GT(bytes, 5 * mib);
+  EXPECT_LT(bytes, 12 * mib);
+}
+
+// These read nothing, so the vault's own limit would let them all through.
+TEST_P(GreedyReplicas, TogetherHaveFewLookUpsRead) {
+  begin(GetParam());
+  const LookUp look_up{1, NumberIn{{Stream::Kind::book, 0}, 1'000'000}};
+  const std::size_t replies = served(Role::vault, HistoryMessage{look_up});
+  EXPECT_GT(replies, 450U);
+  EXPECT_LT(replies, 700U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Attacks, GreedyReplicas, testing::Values(4, 7));

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <set>
 
 #include "fakes/test_cluster.hpp"
 #include "protocol/limits.hpp"
@@ -50,6 +51,56 @@ std::vector<u64> carried_when_paid(const std::vector<u64>& offered, u64 paid_per
   }
   std::ranges::transform(done[3000], done[2000], done[0].begin(), std::minus());
   return done[0];
+}
+
+// Seats 1 to 3 each carry 10,000 payments a second. Seat 0 logs `batch` whenever it has room, at most once
+// in a millisecond, and `paid` comes of it 20 ms later. Returns seat 0's operations a second.
+u64 carried_beside_payments(const Batch& batch, PaidWork paid = {}) {
+  const fakes::TestCluster keys;
+  LaneShares shares(keys.cluster());
+  const std::vector<Request> payments(10, fakes::unsigned_request(1));
+  std::set<u64> logged_at;
+  for (u64 step = 1; step <= 5500; ++step) {
+    shares.advance_to(Time(1h) + step * 1ms);
+    for (Seat lane = 1; lane < 4; ++lane) {
+      shares.charge(Batch({.lane = {lane}}, payments));
+      if (step > 20) shares.on_paid(lane, {10, 10});
+    }
+    if (step <= 500) continue;
+    if (logged_at.contains(step - 20)) shares.on_paid(0, paid);
+    if (!shares.has_room(0)) continue;
+    shares.charge(batch);
+    logged_at.insert(step);
+  }
+  return logged_at.size() * batch.operations() / 5;
+}
+
+Batch batch_of(std::size_t requests, const Request& request = fakes::unsigned_request(1)) {
+  return {{.lane = {0}}, std::vector(requests, request)};
+}
+
+std::size_t requests_in_full_batch() {
+  return limits::batch_bytes / encoded_size(Request(fakes::unsigned_request(1))) - 1;
+}
+
+TEST(LaneShares, OthersPaymentsBuyALaneNoReplays) {
+  EXPECT_LT(carried_beside_payments(batch_of(50)), 14'000U);
+}
+
+TEST(LaneShares, FullBatchesThatPayNothingGetLittle) {
+  EXPECT_LT(carried_beside_payments(batch_of(requests_in_full_batch())), 3 * requests_in_full_batch());
+  EXPECT_LT(carried_beside_payments(batch_of(5, fakes::unsigned_request(0, 1000))), 20'000U);
+}
+
+// That is what one member may always have under way at an honest door, however late the others are.
+TEST(LaneShares, AThiefAtAnIdleDoorCostsItsSeatNoneOfTheAllowance) {
+  EXPECT_GT(carried_beside_payments(batch_of(140)), 10'000U);
+}
+
+TEST(LaneShares, TheFirstPaymentsOfAnIdleSeatEndItsPause) {
+  const auto requests = static_cast<u32>(requests_in_full_batch());
+  EXPECT_GT(carried_beside_payments(batch_of(requests), {requests, requests}), 100'000U);
+  EXPECT_GT(carried_beside_payments(batch_of(3, fakes::unsigned_request(1000)), {3, 3000}), 400'000U);
 }
 
 TEST(LaneShares, PaymentsAreNotHeldBackHoweverUnevenlyTheyCome) {

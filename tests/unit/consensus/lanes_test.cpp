@@ -106,6 +106,26 @@ TEST_F(Summarising, ASteadyLaneStaysSoInTheNextEpochUntilItFallsQuiet) {
   EXPECT_FALSE(next.lanes().has_steady_lane());
 }
 
+TEST_F(Summarising, ASeatThatHasUsedUpItsShareGetsNoFreshOneInTheNextEpoch) {
+  const std::vector<Request> heavy(5, fakes::unsigned_request(0, 1000));
+  Tip end = opening(lane);
+  for (int count = 0; count < 16; ++count) {
+    const SharedBatch batch = make_batch(header_after(epoch, end), heavy);
+    ordering->on_message(member(lane).lease, batch);
+    end = batch->tip();
+  }
+  const auto logged_by = [](Ordering& one) {
+    one.lanes().poll();
+    return std::ranges::count_if(one.lanes().all().at({lane}).chain(), &Lane::Held::logged);
+  };
+  ASSERT_GT(logged_by(*ordering), 1);
+  ASSERT_LT(logged_by(*ordering), 16);
+  Ordering next(process, outlet.queue, {epoch + 1, start, terms.roster}, start, {});
+  next.go_on_from(*ordering);
+  next.on_message(member(lane).lease, make_batch(header_after(epoch + 1, opening(lane)), heavy));
+  EXPECT_EQ(logged_by(next), 0);
+}
+
 TEST_F(Summarising, ListsOnlyAnUnbrokenChain) {
   const SharedBatch batch = batch_after(epoch, opening(lane));
   ASSERT_TRUE(is_listed(batch));

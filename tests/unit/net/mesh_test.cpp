@@ -30,6 +30,7 @@ struct Process final : PeerLogic {
   void on_peer_message(PeerId peer, PeerMessage message) override {
     EXPECT_TRUE(peers.contains(peer));
     if (!is_bulk(message)) return pieces_before_votes.push_back(pieces.size());
+    if (std::holds_alternative<HistoryMessage>(message)) return void(++history_messages);
     pieces.push_back(std::get<Piece>(std::get<RecoveryMessage>(message)).index);
   }
   Time poll() override { return never; }
@@ -44,6 +45,7 @@ struct Process final : PeerLogic {
   std::map<PeerId, Lease> peers;
   std::vector<u32> pieces;
   std::vector<std::size_t> pieces_before_votes;
+  std::size_t history_messages = 0;
   std::size_t ups = 0;
 };
 
@@ -177,6 +179,24 @@ TEST_F(Meshes, APeerThatFloodsIsReadAtAPaceAndLosesNothing) {
   ASSERT_TRUE(run_until(loop, [&] { return first->pieces.size() == messages; }));
   EXPECT_GT(loop.now() - began, 1500ms);
   EXPECT_EQ(first->ups, 1U);
+}
+
+TEST_F(Meshes, AnotherSeatsRequestsForHistoryHoldUpItsConnection) {
+  for (const Role role : {Role::replica, Role::vault}) {
+    const auto server = start(identity(role == Role::vault ? 2 : 0, listed_port + 2, role));
+    const auto asker = start(identity(1));
+    ASSERT_TRUE(run_until(loop, [&] {
+      return asker->mesh->bulk_links() > 0 || (role == Role::vault && !asker->peers.empty());
+    }));
+    const std::vector peers{asker->peers.begin()->first};
+    const Time began = loop.now();
+    // What has been read already is delivered, so it is the next message that waits.
+    for (u64 query = 0; query < 400; ++query) asker->mesh->send(peers, HistoryMessage{LookUp{query}});
+    ASSERT_TRUE(run_until(loop, [&] { return server->history_messages == 400; }));
+    asker->broadcast(0, 0);
+    ASSERT_TRUE(run_until(loop, [&] { return !server->pieces.empty(); }));
+    EXPECT_GT(loop.now() - began, 500ms);
+  }
 }
 
 TEST_F(Meshes, LargeMessagesAreReadAtAPaceInBytes) {

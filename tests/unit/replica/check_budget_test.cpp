@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "fakes/test_cluster.hpp"
+#include "protocol/limits.hpp"
 
 namespace keelhold {
 namespace {
@@ -18,9 +19,19 @@ TEST(CheckBudget, AFloodOfAccusationsIsCutShortAndSilencesNobodyElse) {
     budget.charge(1, accusation, 1, now);
     ++checks;
   }
-  EXPECT_LT(checks, 3000U);
+  EXPECT_LT(checks, 300U);
   EXPECT_TRUE(budget.allows(2, accusation, now));
   EXPECT_TRUE(budget.allows(1, CheckBudget::account_for(Prepare{}, false), now - 1s));
+}
+
+TEST(CheckBudget, ASeatMayAccuseAllFaultySeatsOfTheLargestClusterAtOnce) {
+  const fakes::TestCluster keys;
+  CheckBudget budget(keys.cluster());
+  const auto accusation = CheckBudget::account_for(Equivocation{}, false);
+  const Time now(1h);
+  // Two votes, and a lease for each.
+  budget.charge(1, accusation, 4 * (limits::seats / 3), now);
+  EXPECT_TRUE(budget.allows(1, accusation, now));
 }
 
 // A faulty seat can have an honest one pass on any number of accusations.

@@ -1,0 +1,71 @@
+# What a flood is served
+
+Topic: Ordering
+
+**The problem.** Two of seven seats under `flood-carefully` took p99 at peak from 27 to 99 ms. [The first look](the-careful-flood.md) found causes, and left its fixes as a patch.
+This entry has a profile by tactic, the rules that went in, and an attack that is tuned to them.
+
+**Method.** Seven seats on 12 cores, seats 2 and 3 hostile, 400,000 accounts, 1,500 gateways, 8,000 transfers a second for 17 s (`bench/trial.py`). The attacker is not scaled down.
+Each thread's processor time was read from `/proc` at every change of tactic, so each figure is a mean of two seconds. **Compilers shared those cores** (a load average of 50 to 180),
+so processor times are good to about a fifth, and latencies only show large changes. Rebuilds and checkpoints fall into some seconds and not into others.
+
+## Where the honest seats' time went
+Milliseconds of a processor in each second, summed over the five honest seats. Beside two silent seats all their processes took 4,300.
+
+| Tactic | All, before | After | The threads that did the work: before, and after |
+|---|---|---|---|
+| Replays | 6,090 | 5,140 | Execution 760, 260 (silent: 210). Decoding 490, 30. The log 330, 180 (160) |
+| The same, past the leader | 6,030 | 5,390 | Execution 710, 270. Decoding 400, 30. The log 360, 190 |
+| Heavy batches | 5,790 | 5,100 | Execution 410, 250. Signatures 270, 80 |
+| Fetches | 7,590 | 6,070 | Vaults' reads 1,250, 280. Vaults' logic and links 730, 190. Replicas' suppliers and bulk links 870, 380 |
+| Signatures | 5,830 | 6,300, with a checkpoint | Voting threads 2,660, and 2,730 and 2,450 in two runs (silent: 1,850) |
+| The largest messages | 5,000 | 5,120 | Decoding 170, 0 |
+| The smallest | 5,250 | 5,600 | Voting threads 2,020, 2,350 |
+| Connections | 5,850 | 5,990 | Replicas' handshakes 490, 460 |
+
+Payments wait for three threads: voting, the log and execution. Only the lanes reach the last two. Fetches cost the most in all, but mostly in vaults, which hold payments up only where they share a machine with replicas.
+Over a third of the vaults' cost there went on reading requests and sending replies, most of them refusals.
+
+## What cannot be avoided
+A replica cannot tell a hostile seat from an honest one with the same needs. So a hostile seat can always have:
+- the unpaid requests of a door with one stolen gateway key, which is promised 7,000 a second;
+- what a seat that is being rebuilt fetches: each checkpoint and block once, from every source;
+- the history that a seat needs while its own vault is down.
+
+Everything beyond that was a flaw: a rate that others' payments raised, a rate that began afresh, a repeat at the price of a first copy, or a claim that the seat's own votes contradict.
+
+## The rules
+| Rule | Its own gain, from the threads that only it affects |
+|---|---|
+| Only unpaid requests raise other seats' shares, and a seat without payments pauses after a large batch. Both are from the patch | 1.1 of the 1.8 cores that replays added. Full batches fall from about 15 a second to 2.5 |
+| Shares go on into the next epoch | By reading: each handover gave every flooder a fresh burst, and a hostile warden may hand over once a second. Not timed |
+| Another seat's request for history takes 2f ms of its connection's pace | 1.5 cores in the second of fetches. The rest waits in the sender's queue, so the cost is spread: about 0.3 cores in every second |
+| A prepare vote says how far its sender has executed | 0.5 cores in that second, together with the rule above, which slows the same connection |
+| A batch that a seat has fetched before costs it 20 times as much | By reading: `FetchBatches` had the voting thread send 200 MB/s to each seat that asked, and now 10. No attack had used it |
+| Accusations have a budget of their own, of 25 checks a second in place of 250 | Within the noise. In its unit test, a tenth of the checks |
+
+## What lost
+These were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| One account for each seat, from which all kinds of work are paid | It beats an attack that takes turns, and nothing else. An honest seat that is being rebuilt needs the largest rates of all, and would lose its votes and its lanes to them |
+| Punish a seat that overdraws any limit | A tuned attacker overdraws none |
+| Charge each peer the measured time of its messages | A stall of the host would be billed to whoever was being served |
+| A price for heartbeats, view changes and accusations on the link | The attacker moves to votes, which must be cheap. And an honest seat passes accusations on, so it could be made to block its own votes |
+| 2,000 requests a second for a seat without payments | One stolen key then slows an honest idle door. A hostile door escapes it by serving a few gateways |
+| Charge a link for batches that the lane does not take | A far door's honest copy is not taken either, once the batch has been fetched. Its link would get slower for being slow |
+| The full price for look-ups that read nothing, as in the patch | It halves what honest look-ups get, and refusals stay free. The price on the connection covers both |
+
+We wanted one rule for all kinds of work, and did not find one that spares an honest seat in need. The nearest is the connection's pace, on which any request can now be given a price.
+
+## The attack that is tuned to them
+`flood-steadily` does everything at once, at the rates that are served, in batches too small for a pause, and without prepare votes.
+Honest seats spent about 6,100 ms in **every** second, which is what the old attack's replays cost: suppliers and bulk links 700, voting threads 500, vaults 250 and execution 150 more than beside silent seats.
+That filled the 12 cores, and the median was 45 and 83 ms in two runs. So **the bound is lower, and the root is not gone.**
+
+## What is left
+- **Repeats at the supplier** are the largest part: 10 MB/s of batches and 10/f of pieces, for ever, from each source. An honest seat needs a burst, and no such rate.
+- **10,000 unpaid requests a second** can fall only together with the door's promise to each member. The door would have to tell a member's reads and copies from its payments.
+- A seat's doors are read at 160 MB/s, even if the lane takes none of it. The sender pays as much to send it. No attack does that yet.
+- Handshakes have no rate for each source, only a low priority.
