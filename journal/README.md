@@ -115,6 +115,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Votes wait for two witnesses, and the marks are gone](votes-at-witnesses.md)
 - [A prepare vote that waits for no sync](votes-without-syncs.md)
 - [When to give up on a leader](watching-the-leader.md) (superseded)
+- [What a flood is served](what-a-flood-is-served.md)
 - [What door processes cost](what-door-processes-cost.md)
 - [Who checks a gateway's signature](who-checks-a-signature.md)
 
