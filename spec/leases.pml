@@ -8,12 +8,22 @@
  * An honest member's signatures never expire, since its warden may resume it again and again. It may also vote for
  * ever, like a replica that never hears of its own handover. Both favour the attacker.
  *
- * Set VIEWS. BREAK_<rule> takes one rule away.
+ * Set VIEWS. SPARE makes six members. BREAK_<rule> takes one rule away.
  */
 
+#ifdef SPARE
+#define SEATS 6
+#define COUNT(holds) (holds(0) + holds(1) + holds(2) + holds(3) + holds(4) + holds(5))
+#else
 #define SEATS 4
+#define COUNT(holds) (holds(0) + holds(1) + holds(2) + holds(3))
+#endif
 #define WEAK_QUORUM 2
+#ifdef BREAK_spares_vote
 #define QUORUM 3
+#else
+#define QUORUM (SEATS / 2 + 1)
+#endif
 
 /* In ticks. A disk is wiped at any age up to OLDEST, which stands for an outage. */
 #define LEASE 3
@@ -98,7 +108,7 @@ byte span;     /* that disk's age when the last lengthened lease ends */
 #define CAN_VOTE(seat) (members[seat].stolen_lease > 0)
 #define HAS_LIVE_FORGERIES(seat) (CAN_VOTE(seat) || members[seat].resumed_lease > 0)
 
-#define COUNT(holds) (holds(0) + holds(1) + holds(2) + holds(3))
+#define IS_LEFT_OUT(seat) (left_out >> (seat) & 1)
 /* These three speak of the view `at` and the block `block`. */
 #define PREPARES_NOW(seat) (CAN_VOTE(seat) || members[seat].prepared[at] == block)
 #define PREPARES_IN_A_LOCK(seat) (IS_TAINTED(seat) || members[seat].prepared[at] == block)
@@ -110,15 +120,15 @@ hidden byte at, block, member, left_out, shown, latest, blocks, is_complete, has
 /* Whether some valid new view for view `next` lets `block` be proposed. */
 inline justify(next) {
   is_justified = next == 0;
-  for (left_out : 0 .. SEATS - 1) {
-    is_complete = next > 0;
+  for (left_out : 1 .. (1 << SEATS) - 1) {
+    is_complete = next > 0 && COUNT(IS_LEFT_OUT) == SEATS - QUORUM;
     has_forger = false;
     latest = 0; /* the latest lock in the honest view changes */
     blocks = 0; /* those that are locked in its view */
     for (member : 0 .. SEATS - 1) {
       if
-      :: member == left_out
-      :: member != left_out && IS_TAINTED(member) ->
+      :: IS_LEFT_OUT(member) || !is_complete
+      :: !IS_LEFT_OUT(member) && is_complete && IS_TAINTED(member) ->
         has_forger = true;
         is_complete = is_complete && FORGED_CHANGE_COUNTS(member)
       :: else ->
@@ -196,8 +206,8 @@ active proctype attacker() {
       members[held].resumed_lease = RESUMED_LEASE(MAX(members[held].stolen_lease, members[held].resumed_lease));
       span = (least_lease > SLACK -> age + least_lease : span)
     }
-  :: d_step { /* It makes that disk slow to read. With more views that is too many states. */
-      VIEWS == 2 && is_decided && !is_wiped && least_lease < LEASE -> least_lease++
+  :: d_step { /* It makes that disk slow to read. With more views or seats that is too many states. */
+      VIEWS == 2 && SEATS == 4 && is_decided && !is_wiped && least_lease < LEASE -> least_lease++
     }
   :: d_step { /* The seat's handover is in the decided block or a later one, and the disk is wiped. */
       is_decided && !is_wiped -> is_wiped = true; wiped_at = age

@@ -5,15 +5,20 @@
  * replica may be offered any block. A message may arrive late or never, so the network is just the set of seats
  * that have sent each one.
  *
- * Set HEIGHTS, VIEWS and DEPTH, and perhaps WISHES or HANDOVER. BREAK_<rule> takes one rule away.
+ * Set HEIGHTS, VIEWS and DEPTH, and perhaps WISHES or HANDOVER. SPARE makes six seats, five of them honest. BREAK_<rule> takes one rule away.
  */
 
-#define HONEST_SEATS 3
-#define SUCCESSOR 3 /* a replica for seat 0, with no memory of what its predecessor did */
-#ifdef HANDOVER
-#define REPLICAS 4
+#ifdef SPARE
+#define HONEST_SEATS 5
 #else
-#define REPLICAS 3
+#define HONEST_SEATS 3
+#endif
+#define ALL_SEATS ((1 << HONEST_SEATS) - 1)
+#define SUCCESSOR HONEST_SEATS /* a replica for seat 0, with no memory of what its predecessor did */
+#ifdef HANDOVER
+#define REPLICAS (HONEST_SEATS + 1)
+#else
+#define REPLICAS HONEST_SEATS
 #endif
 
 /* Two blocks compete for each height. PLAIN also fills gaps. With HANDOVER, executing RIVAL hands seat 0 over. */
@@ -27,11 +32,11 @@
 
 #define HAS(set, member) ((set) >> (member) & 1)
 #define ADD(set, member) set = set | 1 << (member)
-#define SIZE(seats) (HAS(seats, 0) + HAS(seats, 1) + HAS(seats, 2))
+#define SIZE(seats) (HAS(seats, 0) + HAS(seats, 1) + HAS(seats, 2) + HAS(seats, 3) + HAS(seats, 4))
 
-/* In honest seats. The Byzantine one makes them up to f + 1 and 2f + 1. */
+/* In honest seats. The Byzantine one makes them up to f + 1 and 2f + k + 1. */
 #define WEAK_QUORUM 1
-#define QUORUM 2
+#define QUORUM (HONEST_SEATS / 2 + 1)
 
 typedef Votes { byte prepares, commits } /* sets of seats */
 typedef Slot {
@@ -57,8 +62,13 @@ Votes next_epoch[RIVAL + 1];
 
 #define HAS_EXECUTED(replica, height) (replicas[replica].executed >= (height))
 /* f + 1 honest seats can attest that block, so anybody can learn it without votes. */
+#ifdef SPARE /* and so can they with one of them down */
+#define SPARES_ATTEST(height) (HAS_EXECUTED(3, height) + HAS_EXECUTED(4, height) - 1)
+#else
+#define SPARES_ATTEST(height) 0
+#endif
 #define IS_ATTESTED(height) ((HAS_EXECUTED(0, height) || HAS_EXECUTED(SUCCESSOR, height)) + \
-                             HAS_EXECUTED(1, height) + HAS_EXECUTED(2, height) > WEAK_QUORUM)
+                             HAS_EXECUTED(1, height) + HAS_EXECUTED(2, height) + SPARES_ATTEST(height) > WEAK_QUORUM)
 #define HAS_ENDED_EPOCH(replica) (epoch_end > 0 && HAS_EXECUTED(replica, epoch_end))
 #define NEXT_EPOCH_DECIDES(block) (SIZE(COUNTED(next_epoch[block].commits)) >= COMMIT_QUORUM)
 
@@ -67,7 +77,7 @@ Votes next_epoch[RIVAL + 1];
 #define VOTES(replica) (IS_IN_FIRST_ROSTER(replica) && !HAS_WITHDRAWN(replica))
 
 /* The scratch variables of indivisible steps. */
-hidden byte at, top, latest, lock, left_out, member;
+hidden byte at, top, latest, lock, heard, member;
 
 /* One process for each replica, height and block. Its steps are all that the replica does about that block. */
 #define STEPPERS (REPLICAS * (HEIGHTS + 1) * 2)
@@ -78,6 +88,12 @@ hidden byte at, top, latest, lock, left_out, member;
 #define SELF replicas[REPLICA]
 #define HERE slots[HEIGHT].votes[BLOCK]
 #define IS_NEXT_EPOCHS (HAS_ENDED_EPOCH(REPLICA) && HEIGHT == epoch_end + 1)
+/* Six seats have too many states. Those that no handover sets apart are alike, so their first votes may as well come in order. */
+#ifdef SPARE
+#define IS_IN_TURN (view > 0 || HEIGHT > 1 || REPLICA <= REPLICAS - HONEST_SEATS || REPLICA == SUCCESSOR || HAS(replicas[REPLICA - 1].voted, 1))
+#else
+#define IS_IN_TURN true
+#endif
 
 inline execute() {
   assert(slots[HEIGHT].executed == 0 || slots[HEIGHT].executed == BLOCK); /* AGREEMENT */
@@ -89,7 +105,7 @@ active [STEPPERS] proctype stepper() {
   do
   :: d_step { /* Prepare. */
       HEIGHT <= HEIGHTS && VOTES(REPLICA) && !HAS(SELF.voted, HEIGHT) && (slots[HEIGHT].allowed & BLOCK) &&
-      IS_WITHIN_PIPELINE(HEIGHT, SELF.executed) ->
+      IS_WITHIN_PIPELINE(HEIGHT, SELF.executed) && IS_IN_TURN ->
       ADD(SELF.voted, HEIGHT);
       ADD(HERE.prepares, SEAT);
       if
@@ -136,14 +152,14 @@ active [STEPPERS] proctype stepper() {
   od
 }
 
-/* Allows at height `at` whatever a new view would, if it were made of the view changes of the honest seats but
- * `left_out`, and of any that the Byzantine seat can forge. */
+/* Allows at height `at` whatever a new view would, if it were made of the view changes of the honest seats in
+ * `heard`, and of any that the Byzantine seat can forge. */
 inline carry_over() {
   top = 0;
   latest = 0;
   for (member : 0 .. HONEST_SEATS - 1) {
     if
-    :: IS_HEARD(member, left_out) ->
+    :: HAS(heard, member) ->
       for (lock : 1 .. HEIGHTS) { top = (replicas[member].locks[lock] && lock > top -> lock : top) };
       lock = replicas[member].locks[at];
       latest = (lock && (latest == 0 || PREVAILS(lock, latest)) -> lock : latest)
@@ -164,7 +180,12 @@ inline carry_over() {
 inline change_view() {
   for (at : 1 .. HEIGHTS) {
     slots[at].allowed = 0;
-    for (left_out : 0 .. HONEST_SEATS - 1) { carry_over() };
+    for (heard : 0 .. ALL_SEATS) {
+      if
+      :: SIZE(heard) == VIEW_QUORUM -> carry_over()
+      :: else
+      fi
+    };
     for (lock : PLAIN .. RIVAL) {
       slots[at].votes[lock].prepares = 0;
       slots[at].votes[lock].commits = 0
@@ -180,13 +201,13 @@ active proctype views() {
   do
 #ifdef WISHES
   :: d_step { /* One more seat wishes for the next view: on its own complaint, or because others do. */
-      wishes != 7 -> has_complained = true; wishes = 2 * wishes + 1
+      wishes != ALL_SEATS -> has_complained = true; wishes = 2 * wishes + 1
     }
-  :: d_step { wishes != 7 && SIZE(wishes) >= WISHES_TO_JOIN -> wishes = 2 * wishes + 1 }
+  :: d_step { wishes != ALL_SEATS && SIZE(wishes) >= WISHES_TO_JOIN -> wishes = 2 * wishes + 1 }
   :: d_step {
       view + 1 < VIEWS && SIZE(wishes) >= WISHES_TO_LEAVE ->
       assert(has_complained);            /* THE_BYZANTINE_SEAT_DEPOSES_NOBODY */
-      assert(SIZE(wishes) > WEAK_QUORUM); /* NOBODY_LEAVES_ALONE: these draw in the rest without its help */
+      assert(SIZE(wishes) >= QUORUM);    /* NOBODY_LEAVES_ALONE: these draw in the rest without its help, or a spare's */
       change_view()
     }
 #else

@@ -1,5 +1,5 @@
-// Searches every state of 3f + 1 seats that order one or two heights, while whole seats lose power or come
-// back from snapshots. docs/internals/restored-seats.md has the rules, and README.md what is left out.
+// Searches every state of 3f + 2k + 1 seats that order one or two heights, while whole seats lose power or
+// come back from snapshots. docs/internals/restored-seats.md has the rules, and README.md what is left out.
 //
 // - A vote is never taken back, so a dead process's stays in flight.
 // - A restore leaves a seat blank. Until it votes it may enter any open view and take any real lock, which
@@ -35,6 +35,7 @@ constexpr int most_heights = 2;
 struct Size {
   std::string_view blocks = "XY";  // the one that may be proposed in each view, or '-'
   int f = 1;
+  int k = 0;
   int hostile = 0;  // such seats have no state, and say whatever is needed
   int heights = 1;
   int depth = 1;     // of the pipeline
@@ -57,6 +58,7 @@ struct Rules {
   bool joining = true, ladder = true, one_round = true, covering = true, checked_locks = true;
   bool passing_word = true, executing_first = true, by_sure = true, by_all = true;
   bool standing_in = true, no_disk_left = true, stand_in_is_unsure = true;
+  bool spares_answer = true, spares_vote = true;
 } rules;
 
 // For each height, one more than the view of its lock, or 0.
@@ -98,10 +100,14 @@ struct State {
 };
 
 int honest() {
-  return 3 * size.f + 1 - size.hostile;
+  return 3 * size.f + 2 * size.k + 1 - size.hostile;
 }
 int quorum() {
-  return 2 * size.f + 1 - size.hostile;
+  return 2 * size.f + (rules.spares_vote ? size.k : 0) + 1 - size.hostile;
+}
+// So many seats meet every quorum.
+int blocking_set() {
+  return size.f + (rules.spares_answer ? size.k : 0) + 1;
 }
 int views() {
   return static_cast<int>(size.blocks.size());
@@ -246,8 +252,8 @@ void stop(State& state, int index, bool is_restored) {
 bool is_enough(int caller, unsigned others, bool are_sure) {
   const int answers = std::popcount(others) + size.hostile;
   if (has(others, caller)) return false;
-  if (are_sure) return rules.by_sure && answers == size.f + (rules.enough_sure ? 1 : 0);
-  return rules.by_all && answers == (rules.all_others ? 3 : 2) * size.f;
+  if (are_sure) return rules.by_sure && answers == blocking_set() - (rules.enough_sure ? 0 : 1);
+  return rules.by_all && answers == (rules.all_others ? honest() : quorum()) + size.hostile - 1;
 }
 
 // The locks must lead from its own state to every answer's, and cover its own as far down as a view change
@@ -395,8 +401,9 @@ const char* violation(const State& state) {
     unfit |= state.all[index].is_unfit << index;
   }
   for (unsigned present = 0; !has(present, honest()); ++present) {
-    const bool must_serve = std::popcount(present & ~unfit) >= quorum() &&
-                            (std::popcount(present) == honest() || std::popcount(present & sure) > size.f);
+    const bool must_serve =
+        std::popcount(present & ~unfit) >= quorum() &&
+        (std::popcount(present) == honest() || std::popcount(present & sure) >= blocking_set());
     if (must_serve && !all_come_to_vote(state, present, sure)) return "IT_WAITS_ONLY_WHEN_IT_MUST";
   }
   return nullptr;
@@ -477,15 +484,27 @@ void read_argument(std::string_view argument) {
                                                     {"executing_first", &rules.executing_first},
                                                     {"by_sure", &rules.by_sure},
                                                     {"by_all", &rules.by_all},
+                                                    {"spares_answer", &rules.spares_answer},
+                                                    {"spares_vote", &rules.spares_vote},
                                                     {"standing_in", &rules.standing_in},
                                                     {"no_disk_left", &rules.no_disk_left},
                                                     {"stand_in_is_unsure", &rules.stand_in_is_unsure}};
-  const std::map<std::string_view, int*> numbers{
-      {"f", &size.f},           {"hostile", &size.hostile},   {"heights", &size.heights},
-      {"depth", &size.depth},   {"old", &size.old},           {"faults", &size.faults},
-      {"calls", &size.calls},   {"cuts", &size.cuts},         {"word", &size.word},
-      {"gone", &size.gone},     {"founding", &size.founding}, {"executes", &size.executes},
-      {"spared", &size.spared}, {"handover", &size.handover}, {"progress", &size.progress}};
+  const std::map<std::string_view, int*> numbers{{"f", &size.f},
+                                                 {"hostile", &size.hostile},
+                                                 {"heights", &size.heights},
+                                                 {"depth", &size.depth},
+                                                 {"old", &size.old},
+                                                 {"faults", &size.faults},
+                                                 {"calls", &size.calls},
+                                                 {"cuts", &size.cuts},
+                                                 {"word", &size.word},
+                                                 {"gone", &size.gone},
+                                                 {"founding", &size.founding},
+                                                 {"executes", &size.executes},
+                                                 {"spared", &size.spared},
+                                                 {"handover", &size.handover},
+                                                 {"progress", &size.progress},
+                                                 {"k", &size.k}};
   const std::string_view name = argument.substr(0, argument.find_first_of("=_"));
   const std::string_view value = argument.substr(name.size() + 1);
   if (name == "BREAK") {

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""rounds.py F [BREAK_rule]: one block among 3F+1 seats, on a timely network.
+"""rounds.py F [K] [BREAK_rule]: one block among 3F+2K+1 seats, on a timely network. K of them are down, and may have listed first.
 
 Every way is tried in which a hostile door, and then a hostile leader, can hand one batch to the honest seats. The F
 hostile seats never prepare, so every honest seat is needed, and they list the batch to whom they like.
@@ -15,11 +15,13 @@ from itertools import combinations_with_replacement, product
 from typing import NamedTuple
 
 F = int(sys.argv[1])
-WITHOUT = {word.removeprefix("BREAK_") for word in sys.argv[2:]}
+WITHOUT = {word.removeprefix("BREAK_") for word in sys.argv[2:] if not word.isdigit()}
+K = sum(int(word) for word in sys.argv[2:] if word.isdigit())
 RULES = {"copies", "proof", "checked_proof", "by_digest", "own_quota", "certificates", "running_authors", "writer_only",
-         "clock_waits", "word"}
+         "clock_waits", "word", "spares_list"}
 assert WITHOUT <= RULES
-HONEST = range(2 * F + 1)
+HONEST = range(2 * F + K + 1)
+QUORUM = 2 * F + 1 if "spares_list" in WITHOUT else len(HONEST)
 NEVER = float("inf")
 BOTH = (False, True)
 
@@ -35,7 +37,7 @@ def has(rule: str) -> bool:
 
 
 def nth(times: list[float], count: int) -> float:
-    return (sorted(times) + [NEVER] * count)[count - 1]
+    return (sorted(times) + [NEVER] * count)[count - 1] if count > 0 else 0
 
 
 def authenticated(got: tuple[str, ...], is_signed: bool, check: float) -> list[float]:
@@ -62,10 +64,10 @@ def hostile_door(timing: Timing, got: tuple[str, ...], is_signed: bool, listers:
     def sees(seat: int, count: int) -> float:
         return nth([at + hop * (other != seat) for other, at in enumerate(listed)], count)
 
-    # A follower times what 2f+1 list, f of them hostile, and reminds the leader.
-    timed = min(sees(seat, F + 1) for seat in HONEST[1:])
+    # A follower times what a quorum lists, f of them hostile and k down, and reminds the leader.
+    timed = min(sees(seat, QUORUM - F - K) for seat in HONEST[1:])
     by_proof = sees(0, F + 1 - listers) if holds[0] else NEVER
-    by_certificate = min(sees(0, 2 * F + 1 - listers), timed + hop) if holds[0] or has("certificates") else NEVER
+    by_certificate = min(sees(0, QUORUM - listers), timed + hop) if holds[0] or has("certificates") else NEVER
     if restarted:  # All lose what was not synced. A hostile seat sends the old certificate as a reminder.
         return "STALL" if timed < NEVER and not has("running_authors") else None
     proposed = min(by_proof, by_certificate)
@@ -79,7 +81,7 @@ def hostile_door(timing: Timing, got: tuple[str, ...], is_signed: bool, listers:
         arrives = proposed + hop * (seat > 0)
         proved = arrives + check if is_proved or seat == 0 else NEVER
         is_refused = (got[seat] == "rival" and not has("by_digest")) or (got[seat] == "junk" and not has("own_quota"))
-        fetch = NEVER if is_refused else 2 * hop
+        fetch = NEVER if is_refused or not any(holds) else 2 * hop
         if holds[seat]:
             unaided.append(max(arrives, sync, min(listed[seat], proved)))
         else:
@@ -109,10 +111,10 @@ def hostile_leader(timing: Timing, got: tuple[str, ...], is_signed: bool, is_inv
 def findings() -> Iterator[str | None]:
     kinds = ("good", "bad", "rival", "junk", "nothing")
     for times in [(10, 1, 2), (10, 2, 1), (1, 10, 2), (1, 2, 10), (2, 1, 10), (2, 10, 1)]:
-        for leader, rest, listers in product(kinds, combinations_with_replacement(kinds, 2 * F), range(F + 1)):
+        for leader, rest, listers in product(kinds, combinations_with_replacement(kinds, len(HONEST) - 1), range(F + 1)):
             for is_signed, has_asked, restarted in product(BOTH, BOTH, BOTH):
                 yield hostile_door(Timing(*times), (leader, *rest), is_signed, listers, has_asked, restarted)
-        for got in combinations_with_replacement(("good", "bad", "bare", "nothing"), 2 * F + 1):
+        for got in combinations_with_replacement(("good", "bad", "bare", "nothing"), len(HONEST)):
             for is_signed, is_invented in product(BOTH, BOTH):
                 yield hostile_leader(Timing(*times), got, is_signed, is_invented)
 

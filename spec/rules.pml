@@ -1,4 +1,5 @@
-/* The rules of the protocol, each beside a way of breaking it that `check` must see fail. */
+/* The rules of the protocol, each beside a way of breaking it that `check` must see fail. With SPARE, a quorum is
+ * 2f + 2, so each of those breaks that takes one away plants the threshold of 3f + 1 seats. */
 
 /* A replica prepares height h only when it has executed h - DEPTH. */
 #ifndef BREAK_pipeline
@@ -23,9 +24,9 @@
 
 /* A new view is made of 2f + 1 view changes. */
 #ifndef BREAK_view_quorum
-#define IS_HEARD(seat, left_out) ((seat) != (left_out))
+#define VIEW_QUORUM QUORUM
 #else
-#define IS_HEARD(seat, left_out) ((seat) == (left_out))
+#define VIEW_QUORUM (QUORUM - 1)
 #endif
 
 /* Of two locks, that of the later view is carried over. */

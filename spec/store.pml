@@ -5,9 +5,17 @@
  *
  * LOSS: one store at a time is also lost whole.  ROOT: the attacker also has the store's host, and the store is a directory.
  * ACCEPT: all copies but one may be lost at once, and the operators may accept the stores as they are. The attacker stays.
+ * SPARE: six seats, so the segment must stay in a third, which may be down. Junk, which only a broken rule reads, is left out.
  * Left out: more than one segment, indexes, and liveness. */
 #define WEAK_QUORUM 2
-#define QUORUM 3
+#ifdef SPARE
+#define SEATS 6
+#define SUM(of, what) (of(0, what) + of(1, what) + of(2, what) + of(3, what) + of(4, what) + of(5, what))
+#else
+#define SEATS 4
+#define SUM(of, what) (of(0, what) + of(1, what) + of(2, what) + of(3, what))
+#endif
+#define QUORUM (SEATS / 2 + 1)
 
 #define KEPT 1   /* a replica's disk has it */
 #define NAMED 2  /* the store shows the right bytes */
@@ -17,19 +25,30 @@
 #define SAFE 32  /* a replica under a live lease has found it safe, or says so */
 #define LOST 64  /* the store was lost, and does not have it again yet */
 
-byte seat[4] = {0, KEPT, KEPT, KEPT};
+#ifdef SPARE
+byte seat[SEATS] = {0, KEPT, KEPT, KEPT, KEPT, KEPT};
+#else
+byte seat[SEATS] = {0, KEPT, KEPT, KEPT};
+#endif
 bit cleaning;   /* the stolen leases have ended, and clean processes run in seat 0 */
 bit only_vault; /* the attacker has left that seat's replica alone */
 bit accepted;   /* `keelhold store accept` */
 hidden byte other;
 
 #define HAS(s, what) ((seat[s] & (what)) != 0)
-#define COUNT(what) (HAS(0, what) + HAS(1, what) + HAS(2, what) + HAS(3, what))
+#define COUNT(what) SUM(HAS, what)
 #define SET(s, what) seat[s] = seat[s] | (what)
 #define CLEAR(s, what) seat[s] = seat[s] & ~(what)
 #define SWAP(a, b) other = seat[a]; seat[a] = seat[b]; seat[b] = other
 #define ORDER(a, b) if :: seat[a] > seat[b] -> SWAP(a, b) :: else fi
-#define STEP(guard, effect) :: d_step { guard -> effect; ORDER(1, 2); ORDER(2, 3); ORDER(1, 2); skip }
+#ifdef SPARE /* One step moves one seat, up or down. */
+#define SORT ORDER(1, 2); ORDER(2, 3); ORDER(3, 4); ORDER(4, 5); ORDER(3, 4); ORDER(2, 3); ORDER(1, 2)
+#define WRITTEN_JUNK 0
+#else
+#define SORT ORDER(1, 2); ORDER(2, 3); ORDER(1, 2)
+#define WRITTEN_JUNK JUNK
+#endif
+#define STEP(guard, effect) :: d_step { guard -> effect; SORT; skip }
 #define HOSTILE(s) (s == 0 && !cleaning)
 
 /* A vault claims only what the writer has acknowledged, and it has read back. */
@@ -42,8 +61,8 @@ hidden byte other;
 #endif
 
 /* A vault also lets the mark pass a segment that 2f + 1 seats deny having, but only on an operator's word. */
-#define OFFERS(s) (HAS(s, KEPT | NAMED) && !HOSTILE(s))
-#define DENIED (OFFERS(0) + OFFERS(1) + OFFERS(2) + OFFERS(3) <= 4 - QUORUM)
+#define OFFERS(s, what) (HAS(s, what) && !HOSTILE(s))
+#define DENIED (SUM(OFFERS, KEPT | NAMED) <= SEATS - QUORUM)
 #ifdef BREAK_operators_word
 #define GIVEN_UP DENIED
 #else
@@ -105,7 +124,7 @@ hidden byte other;
   STEP(HAS(s, KEPT) && HAS(s, SAFE), CLEAR(s, KEPT))                        /* dropped, or its disk is wiped */ \
   STEP(HAS(s, KEPT) && HAS(s, SAID), CLEAR(s, KEPT))                        /* a kept disk makes room */ \
   STEP(HOSTILE(s) && !only_vault, CLEAR(s, KEPT)) \
-  STEP(HOSTILE(s), SET(s, JUNK); CLEAR(s, REPLACED)) \
+  STEP(HOSTILE(s), SET(s, WRITTEN_JUNK); CLEAR(s, REPLACED)) \
   STEP(LOSES(s), CLEAR(s, NAMED | SYNCED | JUNK); SET(s, MARK)) \
   STEP(cleaning && WHOLE, SWAP(0, s); cleaning = 0; only_vault = 0)         /* the attacker moves on */ \
   STEP(cleaning && WHOLE, SWAP(0, s); cleaning = 0; only_vault = 1)
@@ -115,6 +134,9 @@ hidden byte other;
 active proctype world() {
   do
   STEPS(0) STEPS(1) STEPS(2) STEPS(3)
+#ifdef SPARE
+  STEPS(4) STEPS(5)
+#endif
 #ifndef ACCEPT
   STEP(!cleaning, cleaning = 1; CLEAR(0, LEASED))
 #endif
@@ -126,6 +148,8 @@ active proctype world() {
   :: assert(COUNT(KEPT | SYNCED) >= 1) /* A_SEGMENT_OUTLIVES_A_STORE */
 #elif defined(BREAK_whole_copies) /* each store has half of it, in an erasure code of 2 from 4 */
   :: assert(ELSEWHERE(KEPT) >= 1 || ELSEWHERE(SYNCED) >= 2) /* A_SEGMENT_STAYS_IN_TWO_SEATS */
+#elif defined(SPARE)
+  :: assert(COUNT(KEPT | SYNCED) >= WEAK_QUORUM + 1) /* A_SEGMENT_STAYS_IN_THREE_SEATS */
 #else
   :: assert(COUNT(KEPT | SYNCED) >= WEAK_QUORUM) /* A_SEGMENT_STAYS_IN_TWO_SEATS, so the attacker cannot hide it */
 #endif

@@ -1,11 +1,30 @@
 /* Seat 0's warden has been replaced, and a thief has the old key. The other three wardens hear that news, save it, crash,
  * come back on states that lack it, and are replaced by motions that lack it, in any order and any number of times. The
- * thief confirms whoever asks, so a warden needs one more confirmation to sign. Time passes in ticks. */
+ * thief confirms whoever asks, so a warden needs one more confirmation to sign. Time passes in ticks.
+ *
+ * SPARE makes six seats, each with one agent, and a warden then needs two more. */
 
+#ifdef SPARE
+#define OTHERS 5
+#define AGENTS 1
+#else
 #define OTHERS 3
 #define AGENTS 3
+#endif
 #define READING 2 /* ticks for which a confirmation counts */
 #define LEASE 2
+
+/* Each of these takes a quorum, of which the warden that asks is one. The breaks plant the threshold of 3f + 1 seats. */
+#ifdef BREAK_spares_confirm
+#define CONFIRMATIONS 1
+#else
+#define CONFIRMATIONS (OTHERS / 2) /* besides the thief's */
+#endif
+#ifdef BREAK_spares_vouch
+#define VOUCHERS 2
+#else
+#define VOUCHERS (OTHERS / 2 + 1)
+#endif
 
 #ifdef BREAK_witnesses
 #define IS_WITNESSED(s) true
@@ -60,35 +79,56 @@ byte reading[OTHERS];  /* ticks for which it has confirmed leases without the ne
 byte lease;            /* ticks for which such a lease is live */
 byte since_announced;
 
-#define IS_ANNOUNCED (vouched[0] + vouched[1] + vouched[2] >= 2)
+hidden byte one, pass, other;
+
+#ifdef SPARE
+#define COUNT(of) ((of[0] > 0) + (of[1] > 0) + (of[2] > 0) + (of[3] > 0) + (of[4] > 0))
+#else
+#define COUNT(of) ((of[0] > 0) + (of[1] > 0) + (of[2] > 0))
+#endif
+#define IS_ANNOUNCED (COUNT(vouched) >= VOUCHERS)
 #define LESS(ticks) (ticks > 0 -> ticks - 1 : 0)
+
+#define KEY(s) (saved[s] << 6 | on_disk[s] << 5 | recorded[s] << 3 | vouched[s] << 2 | reading[s])
+#define SWAP(of) other = of[one]; of[one] = of[one - 1]; of[one - 1] = other
+
+/* Wardens are alike, so they are kept sorted. */
+inline sort() {
+  for (pass : 2 .. OTHERS) {
+    for (one : 1 .. OTHERS - 1) {
+      if
+      :: KEY(one - 1) > KEY(one) -> SWAP(saved); SWAP(on_disk); SWAP(recorded); SWAP(vouched); SWAP(reading)
+      :: else
+      fi
+    }
+  };
+  skip
+}
 
 active [OTHERS] proctype warden() {
   do
-  :: d_step { saved[_pid] == WITHOUT -> on_disk[_pid] = 1 }
-  :: d_step { on_disk[_pid] && recorded[_pid] < AGENTS -> recorded[_pid]++ }
-  :: d_step { IS_WITNESSED(_pid) -> saved[_pid] = (on_disk[_pid] -> WITH : WITHOUT) }
-  :: d_step { saved[_pid] == NOTHING && !on_disk[_pid] -> recorded[_pid] = WITH_LATER_LIST(_pid) }
-  :: d_step { saved[_pid] == NOTHING && !on_disk[_pid] && recorded[_pid] > 0 -> saved[_pid] = AFTER_LATER_LIST }
-  :: d_step { saved[_pid] == NOTHING && recorded[_pid] > 0 -> on_disk[_pid] = 1 }
-  :: d_step { saved[_pid] == WITH -> vouched[_pid] = 1 }
-  :: d_step { CONFIRMS_WITHOUT_NEWS(_pid) -> reading[_pid] = READING }
+  :: d_step { saved[_pid] == WITHOUT -> on_disk[_pid] = 1; sort() }
+  :: d_step { on_disk[_pid] && recorded[_pid] < AGENTS -> recorded[_pid]++; sort() }
+  :: d_step { IS_WITNESSED(_pid) -> saved[_pid] = (on_disk[_pid] -> WITH : WITHOUT); sort() }
+  :: d_step { saved[_pid] == NOTHING && !on_disk[_pid] -> recorded[_pid] = WITH_LATER_LIST(_pid); sort() }
+  :: d_step { saved[_pid] == NOTHING && !on_disk[_pid] && recorded[_pid] > 0 -> saved[_pid] = AFTER_LATER_LIST; sort() }
+  :: d_step { saved[_pid] == NOTHING && recorded[_pid] > 0 -> on_disk[_pid] = 1; sort() }
+  :: d_step { saved[_pid] == WITH -> vouched[_pid] = 1; sort() }
+  :: d_step { CONFIRMS_WITHOUT_NEWS(_pid) -> reading[_pid] = READING; sort() }
   :: d_step { /* it signs */
-       saved[_pid] == WITHOUT && !on_disk[_pid] && reading[(_pid + 1) % OTHERS] + reading[(_pid + 2) % OTHERS] > 0 ->
+       saved[_pid] == WITHOUT && !on_disk[_pid] && COUNT(reading) - (reading[_pid] > 0) >= CONFIRMATIONS ->
        lease = LEASE
      }
-  :: d_step { saved[_pid] = NOTHING }                    /* it crashes */
-  :: d_step { saved[_pid] = NOTHING; on_disk[_pid] = 0 } /* and its state is old */
-  :: d_step { saved[_pid] = NOTHING; on_disk[_pid] = 0; recorded[_pid] = LEFT_BY_SUCCESSOR(_pid) }
+  :: d_step { saved[_pid] = NOTHING; sort() } /* it crashes */
+  :: d_step { saved[_pid] = NOTHING; on_disk[_pid] = 0; sort() } /* and its state is old */
+  :: d_step { saved[_pid] = NOTHING; on_disk[_pid] = 0; recorded[_pid] = LEFT_BY_SUCCESSOR(_pid); sort() }
   od
 }
 
 active proctype clock() {
   do
   :: d_step {
-       reading[0] = LESS(reading[0]);
-       reading[1] = LESS(reading[1]);
-       reading[2] = LESS(reading[2]);
+       for (one : 0 .. OTHERS - 1) { reading[one] = LESS(reading[one]) };
        lease = LESS(lease);
        since_announced = since_announced + (IS_ANNOUNCED && since_announced < WAIT -> 1 : 0)
      }
