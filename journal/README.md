@@ -111,6 +111,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [The careful flood, and what stands between p99 and its targets](the-careful-flood.md)
 - [Where the ordering path lost its time](the-ordering-path.md)
 - [The way back of results](the-way-back-of-results.md)
+- [Thresholds with spare seats](thresholds-with-spare-seats.md)
 - [A view change that does not grow with the checkpoint interval](view-change-from-the-pipeline.md)
 - [Votes wait for two witnesses, and the marks are gone](votes-at-witnesses.md)
 - [A prepare vote that waits for no sync](votes-without-syncs.md)
