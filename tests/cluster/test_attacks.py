@@ -56,6 +56,7 @@ KINDS = {
     "flood": Acts(("fetches",), is_shunned=True),
     "flood-carefully": Acts(("repacked", "empty operations", "fetches", "view changes", "largest message", "small messages",
                              "connection")),
+    "flood-steadily": Acts(("small batch", "fetches", "looked up")),
     "garbage": Acts(("sent a peer a mutant", "sent a caller a mutant", "garbled a result", "sent malformed bytes"),
                     is_caught_by_gateways=True),
     "destroy": Acts(("rolled back a file", "overwrote a file", "erased a file")),
