@@ -10,7 +10,8 @@ withhold, reorder and replay signed calls. The ring drops its oldest row at any 
 whatever other books do. A gateway's cache and process are one value, so a copy is a backup, a twin and a machine restored with its
 memory at once. With TICKS, keys are kept for one tick, and key 1 is a dated key, whose date may lie ahead.
 With SET_BACK=1, operators may once set the ledger's time back to 0. With FAR=1 the dated key is key 0, and lies so far ahead
-that it is paid like a text at first.
+that it is paid like a text at first. With KEEPS=n the ledger may be raised to version 3 at any moment. It then keeps up to n
+calls that have left the ring, until a call's read_to has passed them.
 """
 
 import random
@@ -20,7 +21,8 @@ from functools import partial
 from itertools import permutations, product
 from typing import NamedTuple
 
-HOLDS = ["KEYS=1 FAULTS=1 TICKS=0", "KEYS=2 FAULTS=0 TICKS=0", "KEYS=1 FAULTS=0 TICKS=2", "KEYS=1 FAULTS=0 TICKS=3 FAR=1"]
+HOLDS = ["KEYS=1 FAULTS=1 TICKS=0", "KEYS=2 FAULTS=0 TICKS=0", "KEYS=1 FAULTS=0 TICKS=2", "KEYS=1 FAULTS=0 TICKS=3 FAR=1",
+         "KEYS=1 FAULTS=1 TICKS=0 KEEPS=1", "KEYS=2 FAULTS=0 TICKS=0 KEEPS=1"]
 ONE_KEY, ONE_FAULT, TWO_KEYS_AND_A_FAULT = "KEYS=1 FAULTS=0 TICKS=0", "KEYS=1 FAULTS=1 TICKS=0", "KEYS=2 FAULTS=1 TICKS=0"
 # Each rule, the size at which it is broken, and what is done in its place.
 BREAKS = {
@@ -47,6 +49,13 @@ BREAKS = {
     "no_future_dates": ("KEYS=2 FAULTS=0 TICKS=1", "a dated key is paid before its date"),
     "set_back": ("KEYS=2 FAULTS=0 TICKS=1 SET_BACK=1", "a key's date counts although the time has been set back across it"),
     "far_dates": ("KEYS=1 FAULTS=0 TICKS=1 FAR=1", "a key that may have been paid like a text is sought from its date on"),
+    "keeping": (f"{ONE_KEY} KEEPS=1", "a call that leaves the ring is forgotten"),
+    "kept_keys": (f"{ONE_KEY} KEEPS=1", "the ledger does not look the key up among the kept calls"),
+    "kept_calls_cover": ("KEYS=2 FAULTS=0 TICKS=0 KEEPS=1", "a key that is not among the kept calls is new, whatever lies before them"),
+    "oldest_goes_first": ("KEYS=2 FAULTS=0 TICKS=0 KEEPS=1", "with no room, the newest of the kept calls is forgotten"),
+    "read_calls_go": ("KEYS=2 FAULTS=0 TICKS=0 KEEPS=1", "a call that has been read is not kept, but older ones stay"),
+    "known_needs_cover": (f"{ONE_FAULT} KEEPS=1", "a call that is behind is told of a later entry with its key"),
+    "probes_read_nothing": (f"{ONE_KEY} KEEPS=1", "a probe's read_to counts as what its gateway has read"),
 }
 KEPT_TICKS, UNDATED_LEAD = 1, 2
 SINGLE, BATCH, THEFT = 1, 2, 3  # contents
@@ -100,6 +109,10 @@ class World(NamedTuple):
     gateways: tuple[Gateway, ...] = (Gateway(), Gateway())
     lost: Entries = ()  # what `recover` has cut off
     set_back_from: int = 0
+    keeps_from: int | None = None  # `dropped` when the ledger began to keep calls
+    kept: Entries = ()
+    read_to: int = 0  # the highest of any call since then
+    is_probed: bool = False
 
 
 Step = tuple[tuple[object, ...], Callable[[], World]]  # the parts of its name, and a function that may raise Broken
@@ -111,6 +124,10 @@ class Broken(Exception):
 
 def last_id(journal: Entries) -> int:
     return journal[-1].last if journal else 0
+
+
+def forgotten_to(world: World) -> int:
+    return world.kept[0].first - 1 if world.kept else last_id(world.journal[:world.dropped])
 
 
 def size(contents: int) -> int:
@@ -149,6 +166,7 @@ class Model:
         self.walks = numbers.get("WALKS", 0)
         self.sets_back = numbers.get("SET_BACK", 0)
         self.is_far = numbers.get("FAR", 0)
+        self.keeps = numbers.get("KEEPS", 0)
         self.dated_key, self.date = (0, UNDATED_LEAD + 1) if self.is_far else (1, 1)
         self.max_at_doors = 4 if self.walks else 2
         self.broken = next((word.removeprefix("BREAK_") for word in words if word.startswith("BREAK_")), "")
@@ -183,15 +201,36 @@ class Model:
         return [entry for entry in entries if entry.key == key and (entry.is_paid or self.broken != "declines_count")
                 and (entry.contents == contents or self.broken != "digest_of_key_alone")]
 
+    def drop_row(self, world: World) -> World:
+        row, kept = world.journal[world.dropped], world.kept
+        if world.keeps_from is not None and row.last > world.read_to and not world.is_probed and self.broken != "keeping":
+            kept = (kept + (row,))[:self.keeps] if self.broken == "oldest_goes_first" else (kept + (row,))[-self.keeps:]
+        return world._replace(dropped=world.dropped + 1, kept=kept)
+
+    def note_read(self, world: World, call: Call) -> World:
+        if world.keeps_from is None or call.admission != world.admission or call.read_to > last_id(world.journal):
+            return world
+        kept = tuple(row for row in world.kept if row.last > call.read_to or self.broken == "read_calls_go")
+        return world._replace(read_to=max(world.read_to, call.read_to), kept=kept)
+
+    def is_owed_a_verdict(self, world: World, call: Call) -> bool:
+        """No gateway has read further, and there was room for all that has left the ring since."""
+        unread = [index for index, row in enumerate(world.journal[:world.dropped]) if row.last > call.read_to]
+        return (world.keeps_from is not None and world.cluster == 0 and world.read_to <= call.read_to <= last_id(world.journal)
+                and len(unread) <= self.keeps and all(index >= world.keeps_from for index in unread))
+
     def judge(self, world: World, call: Call) -> str | Entry:
         if call.admission != world.admission and self.broken != "admissions":
             return "not_admitted"
         slack = 1 if self.broken == "exact_read_to" else 0
-        if call.read_to + slack < last_id(world.journal[:world.dropped]) and self.broken != "read_to":
+        remembered = (() if self.broken == "kept_keys" else world.kept) + world.journal[world.dropped:]
+        recent = self.find(remembered, call.key, call.contents)
+        is_excused = (self.broken == "read_to" or (self.broken == "kept_calls_cover" and world.kept)
+                      or (self.broken == "known_needs_cover" and recent))
+        if call.read_to + slack < forgotten_to(world) and not is_excused:
             return "behind"
         if call.read_to > last_id(world.journal) and self.broken != "random_keys_read":
             return "behind"
-        recent = self.find(world.journal[world.dropped:], call.key, call.contents)
         return recent[0] if recent and self.broken != "ring" else "new"
 
     def append(self, world: World, key: int, contents: int, is_paid: bool) -> World:
@@ -206,7 +245,10 @@ class Model:
         return self.append(world, call.key, call.contents, is_paid)
 
     def execute(self, world: World, call: Call, is_paid: bool = True) -> World:
+        world = self.note_read(world, call)
         outcome = self.judge(world, call)
+        if outcome == "behind" and self.is_owed_a_verdict(world, call):
+            raise Broken("A_LOST_ANSWER_STOPS_NOTHING")
         if isinstance(outcome, Entry):
             self.answer(world, call.key, call.contents, call.since, outcome.first)
         elif outcome == "new":
@@ -224,7 +266,9 @@ class Model:
         if is_cut:
             after = after._replace(journal=after.journal[:-1] + (after.journal[-1]._replace(last=after.journal[-1].first),))
         for call, turns in locked:
-            after = after._replace(dropped=len(after.journal) if turns else 0)
+            after = after._replace(dropped=0, kept=(), read_to=0)
+            while turns and after.dropped < len(after.journal):
+                after = self.drop_row(after)
             if self.judge(after, call) == "new":
                 if self.find(after.journal[kept:], call.key, call.contents) and self.broken != "unproved_repeats":
                     break
@@ -232,6 +276,8 @@ class Model:
         # Every process is started again, with the new genesis file. What was signed names the old one.
         lost = tuple(sorted({*world.lost, *world.journal[kept:]}))
         after = after._replace(dropped=0, cluster=world.cluster + 1, at_doors=(), lost=lost)
+        # A replay of the journal keeps no call, and a checkpoint keeps some. Keeping may begin again at any row, which covers both.
+        after = after._replace(keeps_from=None, kept=(), read_to=0)
         return with_gateways(after, (gateway._replace(waiting=()) for gateway in world.gateways))
 
     # ---- A gateway ----
@@ -309,7 +355,14 @@ class Model:
             if (call.key, call.contents) == (0, SINGLE):
                 yield ("with no funds, a door lets through", call), partial(self.execute, world, call, False)
         if world.dropped < len(world.journal):
-            yield ("the ring drops a row",), lambda: world._replace(dropped=world.dropped + 1)
+            yield ("the ring drops a row",), partial(self.drop_row, world)
+        if self.keeps and world.keeps_from is None:
+            yield ("the ledger begins to keep calls",), lambda: world._replace(keeps_from=world.dropped)
+        if world.keeps_from is not None:
+            read_all = Call(0, SINGLE, last_id(world.journal), world.admission, 0, False)
+            yield ("some other gateway's call has read the whole book",), partial(self.note_read, world, read_all)
+        if self.broken == "probes_read_nothing":
+            yield ("a gateway sends a probe",), lambda: world._replace(is_probed=True, kept=())
         if world.time < self.ticks:
             yield ("time passes",), lambda: world._replace(time=world.time + 1)
         if self.sets_back and world.time and not world.set_back_from:
@@ -347,7 +400,7 @@ class Model:
         """Only `recover` can revive a call that is refused. So once the faults are used up, such calls are dropped."""
         if world.faults or self.broken:
             return world
-        oldest = last_id(world.journal[:world.dropped])
+        oldest = forgotten_to(world)
 
         def live(calls: Calls) -> Calls:
             return tuple(call for call in calls if call.admission == world.admission and call.read_to >= oldest)

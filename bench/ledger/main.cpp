@@ -1,4 +1,4 @@
-// keelhold-ledger-bench [--accounts N] [--operations N]
+// keelhold-ledger-bench [--accounts N] [--operations N] [--ledger-version N]
 //
 // Times the ledger alone, on one thread, for each kind of operation. It exits with 1 if any is not `ok`.
 // "execute" is decoding a command, judging, applying, and encoding its entries and its result. "hash" is
@@ -73,7 +73,8 @@ struct Draft {
 
 class Bench {
  public:
-  Bench(u64 accounts, u64 operations) : accounts_(accounts), operations_(operations), ledger_(first_state()) {
+  Bench(u64 accounts, u64 operations, LedgerVersion version)
+      : accounts_(accounts), operations_(operations), ledger_(first_state(version)) {
     begin_block(0s);
     for (MemberId member = 0; member < members; ++member) {
       operate(SetLimits{member, {Amount{1} << 60, operations, 2 * operations, operations}});
@@ -117,6 +118,8 @@ class Bench {
     is_right_ = is_right_ && restored->has_value();
     fmt::print("a snapshot of {} MB takes {:.1f} ms, and {:.0f} ms to restore\n",
                encoded_size(pages) / 1'000'000, 1e3 * taking, 1e3 * restoring);
+    fmt::print("{} calls are kept beside the ring, in {} kB\n", ledger_.kept_calls().size(),
+               ledger_.kept_calls().bytes() / 1000);
   }
 
   bool is_right() const { return is_right_; }
@@ -124,9 +127,9 @@ class Bench {
  private:
   using Drafter = std::function<Draft(MemberId)>;
 
-  LedgerState first_state() const {
+  LedgerState first_state(LedgerVersion version) const {
     const Opening opening{accounts_, gateways, members, 1'000'000'000};
-    return LedgerState::from(opening_state(opening, std::vector<PublicKey>(gateways)), {}).value();
+    return LedgerState::from(opening_state(opening, std::vector<PublicKey>(gateways)), {}, version).value();
   }
 
   // A tenth of the draws go to a thousandth of the numbers.
@@ -264,6 +267,7 @@ class Bench {
 int main(int argc, char** argv) {
   keelhold::u64 accounts = 2'000'000;
   keelhold::u64 operations = 500'000;
+  keelhold::LedgerVersion version = keelhold::newest_ledger_version;
   CLI::App app("Times the ledger's execution of each kind of operation, on one thread");
   app.add_option("--accounts", accounts)
       ->check(CLI::Range(10'000, 1'000'000'000 - 10'000'000))
@@ -271,8 +275,11 @@ int main(int argc, char** argv) {
   app.add_option("--operations", operations, "Of each kind")
       ->check(CLI::Range(1000, 10'000'000))
       ->capture_default_str();
+  app.add_option("--ledger-version", version)
+      ->check(CLI::Range(keelhold::first_ledger_version, keelhold::newest_ledger_version))
+      ->capture_default_str();
   CLI11_PARSE(app, argc, argv);
-  keelhold::Bench bench(accounts, operations);
+  keelhold::Bench bench(accounts, operations, version);
   bench.run();
   if (!bench.is_right()) fmt::print(stderr, "an operation was not ok, so these times mean nothing\n");
   return bench.is_right() ? 0 : 1;

@@ -7,15 +7,10 @@
 
 #include <map>
 
-#include "protocol/call.hpp"
 #include "protocol/ordering_messages.hpp"
+#include "protocol/probe_call.hpp"
 
 namespace keelhold {
-
-// As a gateway's health check sends. No book has that id, so it gets no verdict in any ledger.
-inline bool is_probe(const Call& call) {
-  return call.read_to == ~TransferId{0};
-}
 
 class Unconfirmed {
  public:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/entry_writer.hpp"
+#include "ledger/kept_calls.hpp"
 #include "protocol/gateway_command.hpp"
 
 namespace keelhold {
@@ -49,25 +50,15 @@ class ClearingLedger {
   u64 state_bytes() const;
 
   const LedgerState& state() const { return writer_.state(); }
+  const KeptCalls& kept_calls() const { return kept_; }
 
  private:
-  // PBFT's cache of replies, with a row for each of the ring's. A command is often executed twice: a gateway
-  // hedges through a second door, or a door packs it again after an epoch has ended. `known` would send the
-  // gateway to the journal, which costs far more than the call did. No entry depends on these rows, and a
-  // replay starts without them.
-  struct Reply {
-    static constexpr std::size_t encoded_bytes = 27;
-    static constexpr u16 no_call = 0xffff;
+  ClearingLedger(LedgerState state, const BlockSeed& seed, TableOf<CallReply> replies, KeptCalls kept);
 
-    HalfDigest command{};
-    u16 call = no_call;  // its index in the command
-    Time time;
-    Verdict verdict = Verdict::ok;
-  };
-
-  ClearingLedger(LedgerState state, const BlockSeed& seed, TableOf<Reply> replies);
-
-  void execute(const Call& call, GatewayId signer, Reply reply, CallResult& result);
+  void execute(const Call& call, GatewayId signer, CallReply reply, CallResult& result);
+  std::optional<RememberedCall> recall(const Call& call) const;
+  void write(const Call& call, GatewayId signer, CallReply reply, CallResult& result);
+  ReadResult read(MemberIndex asker, const LedgerRead& question) const;
   void skip_lost_ids_of(BookId book, Time date);
   // More were due than a block may end. No verdict or reading may count them as open.
   bool has_due_holds() const { return state().due_hold(time()).has_value(); }
@@ -76,8 +67,13 @@ class ClearingLedger {
 
   EntryWriter writer_;
   BlockSeed seed_;
-  TableOf<Reply> replies_;
-  Time agreed_;  // while a block executes
+  // PBFT's cache of replies, with a row for each of the ring's. A command is often executed twice: a gateway
+  // sends it through a second door, or a door packs it again after an epoch has ended. `known` would send the
+  // gateway to the journal, which costs far more than the call did. No entry depends on these rows, and a
+  // replay starts without them.
+  TableOf<CallReply> replies_;
+  KeptCalls kept_;  // none before version 3
+  Time agreed_;     // while a block executes
 };
 
 }  // namespace keelhold

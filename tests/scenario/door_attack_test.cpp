@@ -61,7 +61,9 @@ TEST_F(Attacks, AFileThatIsSentAgainIsPaidOnceAndGetsItsVerdictsUntilLaterReques
   const CallResult first = result_at(1);
   EXPECT_EQ(first, (CallResult{Disposition::executed, 1, 0, 10, first.time, Verdict::ok}));
   EXPECT_EQ(result_at(2), first);
-  for (u64 count = 0; count < ring; ++count) pay_as_other_gateway(1);
+  const Call has_read_it = stage().keys.call(other_gateway, {MakeTransfer{1, 0, 1}}, 10);
+  ask_as_other_gateway(1, {{has_read_it}});
+  for (u64 count = 1; count < ring; ++count) pay_as_other_gateway(1);
   stage().run_for(10s);
   EXPECT_EQ(result_at(3).disposition, Disposition::behind);
   EXPECT_EQ(report(3).journal_size, 10 + ring);

@@ -37,7 +37,8 @@ bool is_cancellation(const std::vector<CallOperation>& operations) {
 BookPayer::CachedBook::CachedBook(Runtime& runtime, LedgerLink& link, Files* files,
                                   const PayerOptions& options, const BookReading& book, Time time)
     : cache(runtime, options.has_only_new_keys ? book.last_id : book.format1.last_id, book.last_id, time),
-      reader(runtime, link, cache, options.book) {
+      reader(runtime, link, cache, options.book),
+      lost(runtime, link, cache, options.book) {
   if (files == nullptr) return;
   keeper = std::make_unique<KeyFileKeeper>(
       runtime, *files, link, cache,
@@ -131,6 +132,7 @@ Time BookPayer::poll() {
     search_files();
     wake.offer(keep_cache());
     wake.offer(cached_->reader.read_on(book_->last_id));
+    if (!refusal_) wake.offer(cached_->lost.poll(book_->last_id, admissions_));
     // No event follows if the cache has moved for a timeout.
     if (cache.begin() != progress[0] || cache.end() != progress[1]) wake.offer(now + 1us);
   }
@@ -154,7 +156,7 @@ Time BookPayer::since_of(const PendingKey& key) const {
 }
 
 Time BookPayer::keep_cache() {
-  auto& [cache, reader, keeper] = *cached_;
+  auto& [cache, reader, lost, keeper] = *cached_;
   const bool wants_all =
       options_.keeps_whole_book || (options_.reach >= key_retention && !options_.keys_never_expire);
   const Time wanted = wants_all ? cache_horizon() : clock() - options_.reach;
@@ -185,7 +187,7 @@ Time BookPayer::Standstill::end(bool is_waiting, TransferId id, Time due) {
 // that are dated later.
 Time BookPayer::pass_missing_history(bool is_reading_back) {
   if (options_.has_only_new_keys) return never;
-  auto& [cache, reader, keeper] = *cached_;
+  auto& [cache, reader, lost, keeper] = *cached_;
   const Time now = runtime_.now();
   const TransferId forgotten = std::max(book_->dropped_to, cache.floor());
   const bool may_go_back = is_reading_back && !has_restarted_cache_ && forgotten < cache.begin();
@@ -329,6 +331,7 @@ bool BookPayer::has_id(TransferId id) const {
 }
 
 void BookPayer::fetch(const Key& key, TransferId id) {
+  key->is_unaccounted = false;
   const std::size_t guess = key->attempts.front().operations.size();
   auto take = [this, key, id](std::optional<RecordedCall> call) {
     if (call && call->key == key->digest) return answer(key, *call, 0);
@@ -360,6 +363,7 @@ void BookPayer::send_commands() {
       needs_probe_ = std::exchange(key->reads_book, false) || needs_probe_;
       body.calls.push_back({options_.book, key->digest, key->read_to, attempt.atomic, attempt.operations});
       sent.push_back({key, attempt.number});
+      key->is_unaccounted = true;
     }
     if (!sent.empty()) send(std::move(body), std::move(sent));
   }
@@ -437,8 +441,9 @@ void BookPayer::on_call_result(const SentCall& sent, Call call, const CallResult
                                bool has_read_book) {
   const Key& key = sent.key;
   if (result.count > 0) book_->last_id = std::max(book_->last_id, result.id + result.count - 1);
-  if (result.disposition == Disposition::executed) {
-    cached_->cache.append({result.id, result.id + result.count - 1, key->digest, result.time});
+  if (const auto run = run_of(key->digest, result)) {
+    cached_->cache.append(*run);
+    key->is_unaccounted = false;
   }
   if (!is_wanted(key)) return;
   if (result.disposition == Disposition::executed) {
@@ -452,7 +457,7 @@ void BookPayer::on_call_result(const SentCall& sent, Call call, const CallResult
   if (result.disposition != Disposition::behind) return refuse(key, PayStatus::unknown);
   // That does not say that nothing happened: this may be a copy of a command that paid.
   if (book_->last_id <= call.read_to) return refuse(key, PayStatus::unknown);
-  key->needs_id = book_->last_id;
+  key->needs_id = cached_->cache.end() < book_->dropped_to ? book_->last_id : 0;
   key->reads_book = true;
   cached_->reader.hurry_to(key->needs_id);
   look_up(key);
@@ -473,6 +478,7 @@ void BookPayer::expire(const Key& key, u64 attempt) {
 std::vector<BookPayer::Attempt> BookPayer::finish(const Key& key) {
   if (std::exchange(key->is_finished, true)) return {};
   keys_.erase(key->digest);
+  if (key->is_unaccounted) cached_->lost.add(key->digest);
   if (const auto since = key->cold_since) cold_.erase(std::pair(*since, key->digest));
   for (const Attempt& attempt : key->attempts) {
     deadlines_.cancel(attempt.deadline);

@@ -4,6 +4,7 @@
 #include "client/core/call_fetcher.hpp"
 #include "client/core/deadlines.hpp"
 #include "client/core/key_file_keeper.hpp"
+#include "client/core/lost_calls.hpp"
 #include "client/core/replies.hpp"
 
 namespace keelhold {
@@ -149,6 +150,7 @@ class BookPayer {
     bool reads_book = false;         // its next command does, to learn why the last one did not execute
     std::optional<Time> cold_since;  // while it waits in `cold_`
     Time last_expiry;                // of an attempt
+    bool is_unaccounted = false;     // it has been sent, and its ids are not known
     bool is_finished = false;
   };
   using Key = std::shared_ptr<PendingKey>;
@@ -199,6 +201,7 @@ class BookPayer {
 
     KeyCache cache;
     BookReader reader;
+    LostCalls lost;
     std::unique_ptr<KeyFileKeeper> keeper;  // none without files
   };
 

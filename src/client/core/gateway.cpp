@@ -3,6 +3,7 @@
 #include "client/core/entry_finder.hpp"
 #include "client/core/feed_reader.hpp"
 #include "client/core/statement_walk.hpp"
+#include "protocol/probe_call.hpp"
 
 namespace keelhold {
 namespace {
@@ -35,7 +36,6 @@ BookPayer* Gateway::payer(BookId book) {
   return found != payers_.end() ? found->second.get() : nullptr;
 }
 
-// No book has the last id, so the ledger answers `behind`.
 void Gateway::probe_payments(Time deadline, std::function<void(bool)> done) {
   if (router().are_payments_refused()) return done(false);
   // What takes the room may be the last probe, which doors still refuse.
@@ -44,9 +44,8 @@ void Gateway::probe_payments(Time deadline, std::function<void(bool)> done) {
     has_probe_failed_ = !is_taken;
     done(is_taken);
   });
-  const Call call{.book = id(), .read_to = ~TransferId{0}, .operations = {CancelKey{}}};
   link_.send(
-      0, {.calls = {call}},
+      0, {.calls = {probe_call(id())}},
       [this, waiter](const GatewayResult& /*result*/, const BlockHeader& /*attested*/) {
         has_probe_failed_ = false;
         waiter->tell(true);

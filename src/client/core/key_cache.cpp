@@ -19,6 +19,12 @@ KeyPart part_of(const KeyFile::Shared& file) {
 
 }  // namespace
 
+std::optional<BookRun> run_of(const KeyDigest& key, const CallResult& result) {
+  const bool is_dated = result.disposition == Disposition::known && result.time != Time{};
+  if (result.disposition != Disposition::executed && !is_dated) return std::nullopt;
+  return BookRun{result.id, result.id + result.count - 1, key, result.time};
+}
+
 std::size_t KeyTable::SeededHash::operator()(const KeyDigest& key) const {
   const auto words = std::bit_cast<std::array<u64, 2>>(key);
   const auto product = static_cast<unsigned __int128>(words[0] ^ low) * (words[1] ^ high);

@@ -6,6 +6,7 @@
 
 #include "base/runtime.hpp"
 #include "client/core/key_file.hpp"
+#include "protocol/command_result.hpp"
 
 namespace keelhold {
 
@@ -16,6 +17,9 @@ struct BookRun {
   std::optional<KeyDigest> key;
   Time time;
 };
+
+// What a call's result says of the book. A `known` with no time, as before version 3, says too little.
+std::optional<BookRun> run_of(const KeyDigest& key, const CallResult& result);
 
 // Keys that are not in a file yet.
 class KeyTable {

@@ -15,8 +15,10 @@ struct Told {
 
 class FaultRun {
  public:
-  explicit FaultRun(u64 seed)
-      : world_(random_ring(seed), seed), random_(world_.scheduler.random()), shares_(random_.percent(30)) {
+  FaultRun(u64 seed, LedgerVersion version)
+      : world_(random_ring(seed), seed, version),
+        random_(world_.scheduler.random()),
+        shares_(random_.percent(30)) {
     world_.doors = {.withheld_percent = random_.below(10),
                     .max_withheld = random_.one_of<Duration>({50ms, 2s}),
                     .replayed_percent = random_.below(50),
@@ -219,10 +221,10 @@ class FaultRun {
   std::set<Position> told_as_new_;
 };
 
-void run_seeds(u64 first, u64 count, u64 steps) {
+void run_seeds(u64 first, u64 count, u64 steps, LedgerVersion version = first_ledger_version) {
   for (u64 seed = first; seed < first + count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    FaultRun(seed).run(steps);
+    FaultRun(seed, version).run(steps);
   }
 }
 
@@ -230,9 +232,14 @@ TEST(PayersThatFail, PayEachKeyOnceAndAlwaysGiveItsAnswer) {
   run_seeds(0, 36, 300);
 }
 
+TEST(PayersThatFail, DoSoWhileTheLedgerKeepsCalls) {
+  run_seeds(0, 36, 300, 3);
+}
+
 TEST(SoakPayersThatFail, PayEachKeyOnceAndAlwaysGiveItsAnswer) {
   run_seeds(1000, 1200, 300);
   run_seeds(10'000, 30, 5000);
+  run_seeds(20'000, 1200, 300, 3);
 }
 
 }  // namespace

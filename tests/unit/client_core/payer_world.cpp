@@ -4,8 +4,9 @@
 
 namespace keelhold::fakes {
 
-PayerWorld::PayerWorld(u64 ring, u64 seed) : scheduler(seed) {
-  ledger.emplace(LedgerShape{{.accounts = 12, .gateways = 6, .institutions = 3, .balance = 1'000'000}, ring});
+PayerWorld::PayerWorld(u64 ring, u64 seed, LedgerVersion version) : scheduler(seed) {
+  ledger.emplace(
+      LedgerShape{{.accounts = 12, .gateways = 6, .institutions = 3, .balance = 1'000'000}, ring, version});
 }
 
 GatewayResult PayerWorld::execute(const GatewayCommand& command) {

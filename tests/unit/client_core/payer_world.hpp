@@ -23,7 +23,7 @@ struct DoorFaults {
 
 class PayerWorld {
  public:
-  explicit PayerWorld(u64 ring, u64 seed = 0);
+  explicit PayerWorld(u64 ring, u64 seed = 0, LedgerVersion version = first_ledger_version);
 
   GatewayResult execute(const GatewayCommand& command);
   OperatorResult operate(const NumberedAction& action);

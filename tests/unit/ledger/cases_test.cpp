@@ -6,6 +6,7 @@
 #include "case_file.hpp"
 #include "ledger/invariants.hpp"
 #include "protocol/limits.hpp"
+#include "protocol/probe_call.hpp"
 
 namespace keelhold {
 namespace {
@@ -175,6 +176,22 @@ TEST_F(LedgerCases, ACallerMustHaveReadWhatTheRingHasDropped) {
   }
   late.read_to = 2;
   EXPECT_EQ(test.call(0, late).id, 3U);
+}
+
+TEST_F(LedgerCases, ACallIsKeptUntilItHasBeenRead) {
+  test = TestLedger({.ring = 1});
+  order(RaiseVersion{3});
+  const Call rent = test.call_of(0, {MakeTransfer{0, 1, 1}}, "rent-for-may");
+  const Call wages = test.call_of(0, {MakeTransfer{0, 1, 2}});
+  const GatewayCommand lost = test.command_of(0, {{rent}});
+  const CallResult first = test.execute(lost).calls.at(0);
+  done(1, CancelKey{});
+  EXPECT_EQ(test.execute(lost).calls.at(0), first);
+  EXPECT_EQ(test.call(0, probe_call(0, rent.key)), (CallResult{Disposition::known, 1, 1, 1, first.time}));
+  EXPECT_EQ(test.call(0, wages).id, 2U);
+  EXPECT_EQ(test.read(0, ReadBook{0}), ReadResult(BookReading{.last_id = 2, .dropped_to = 0}));
+  done(0, CancelKey{});
+  EXPECT_EQ(test.execute(lost).calls.at(0).disposition, Disposition::behind);
 }
 
 TEST_F(LedgerCases, OnlyAMembersAdmittedGatewaysUseItsBooks) {

@@ -137,7 +137,7 @@ TEST_F(Snapshots, AreRefusedUnlessTheBalancesAddUpToTheMoneyWithinItsLimit) {
   const fakes::TestCluster small({.opening = {.accounts = 2, .gateways = 1, .institutions = 1}});
   const auto restores = [&](const std::vector<Amount>& balances, Amount money) {
     Snapshot pages = Ledger::open(small.cluster(), small.gateway_keys()).snapshot();
-    set_counters(pages, {.money = money});
+    set_counters(pages, {.version = small.cluster().opening_version(), .money = money});
     Bytes page;
     for (const Amount balance : balances) append_encoded(page, AccountRow{.balance = balance});
     pages[1] = std::make_shared<const Bytes>(page);
