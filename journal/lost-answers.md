@@ -34,7 +34,15 @@ The tables alone, in a throwaway loop: 60,000 books, a tenth of the calls in a t
 We chose the last. `read_to` already is an acknowledgement, so the ledger needs to keep only what no call has acknowledged. With 60,000 books that was about 1,750 calls: each the last of a book that had been idle for a whole ring.
 If every book falls idle, it is 60,000 calls and 4.6 MB. It is no quicker than its rivals. It wins by state, which every checkpoint writes and every rebuild fetches.
 
-@BENCH@
+In the whole ledger the cost is within the noise of a busy machine. `keelhold-ledger-bench --ledger-version 2` and `3`, alternately, six runs each:
+
+| | Version 2 | Version 3 |
+|---|---|---|
+| A single transfer, ns: median (range) | 1,452 (1,266 to 1,641) | 1,444 (1,285 to 1,730) |
+| The same while a snapshot is held | 1,916 (1,557 to 2,151) | 2,236 (1,736 to 2,450) |
+| The snapshot | 109 MB | 110 MB |
+
+The loop above says about 100 ns, which is the better estimate.
 
 The price is that this state does not follow from the entries, which do not record `read_to`. So it lives beside the cached results, outside `LedgerState`. A replay starts with none, and that is safe, since fewer kept calls
 only mean more `behind`. `recover` executes logged blocks only on a checkpoint, never on a replay. The audit and the checker needed no change: they cannot see this rule, as they could not see `behind`.
@@ -62,10 +70,22 @@ Keeping is not enough. A gap that stays open uses the room up, one call for each
 | Look the key up first, and say `known` even to a call that is behind | This was our first plan. If a thief has used the key again, the caller is told of the later entry. So only a copy and a probe get past `behind` |
 | Count a probe's `read_to` as read | Every health check would forget the kept calls |
 
+The search with two keys, a fault and kept calls was stopped unfinished after ten minutes of CPU. Each pair of those three is searched whole, and 300 random histories have four keys and six faults.
+
 ## Does it work
 `LostAnswers.*` stalls a gateway's host for 40 s with an answer lost, turns the ring, lets the entry go to the vaults, and takes all vaults down. Each of the next 17 payments has 1 s. Under version 2 the next one is not answered.
 
-@REAL@
+We did the same once on real processes, through HTTP, with four seats and the whole ring. The gateway was stopped with a payment at the doors, and a firewall rule in the test's own network dropped all that came back on its connections.
+`bench` then made 285,000 calls, every vault was stopped, and the gateway went on. One run each:
+
+| Ledger | Gateway | The next payment | The slowest of 20 | The lost payment's caller |
+|---|---|---|---|---|
+| 2 | this one | 6,172 ms | | answered by then |
+| 3 | this one | 11 ms | 49 ms | got its first result |
+| 3 | this one, after the caller's timeout | 11 ms | 12 ms | had been told `unknown` |
+| 3 | 7164d066's | 10 ms | 10 ms | got its first result |
+
+Each key paid once. We suppose that the 6 s ended when wardens replaced the stopped vaults, but did not check. So the ledger's half alone serves an old gateway. That has no probe, and a call that it drops leaves a gap until history answers.
 
 ## What is left
 - A call with mixed verdicts, or a retry after its command was dropped, still needs history for its own answer. It holds up no other.
