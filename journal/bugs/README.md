@@ -475,6 +475,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G1205: The C++ example never pays in a long book](g1205-the-example-never-pays-in-a-long-book.md)
 - [G1210: Putting two restored seats' true volumes back stops the cluster for good](g1210-true-volumes-put-back-at-two-seats.md)
 - [G1230: A hostile seat takes the answers to another warden's reads](g1230-an-echoed-read-takes-a-wardens-answers.md)
+- [G1360: A lost answer makes every payment wait for history](g1360-a-lost-answer-makes-payments-wait-for-history.md)
 
 ## Faults in tests and guides
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
