@@ -39,10 +39,14 @@ Everything beyond that was a flaw: a rate that others' payments raised, a rate t
 |---|---|
 | Only unpaid requests raise other seats' shares, and a seat without payments pauses after a large batch. Both are from the patch | 1.1 of the 1.8 cores that replays added. Full batches fall from about 15 a second to 2.5 |
 | Shares go on into the next epoch | By reading: each handover gave every flooder a fresh burst, and a hostile warden may hand over once a second. Not timed |
-| Another seat's request for history takes 2f ms of its connection's pace | 1.5 cores in the second of fetches. The rest waits in the sender's queue, so the cost is spread: about 0.3 cores in every second |
+| Another seat's request for history takes f or 2f ms of its connection's pace | 1.5 cores in the second of fetches. The rest waits in the sender's queue, so the cost is spread: about 0.3 cores in every second |
 | A prepare vote says how far its sender has executed | 0.5 cores in that second, together with the rule above, which slows the same connection |
 | A batch that a seat has fetched before costs it 20 times as much | By reading: `FetchBatches` had the voting thread send 200 MB/s to each seat that asked, and now 10. No attack had used it |
 | Accusations have a budget of their own, of 25 checks a second in place of 250 | Within the noise. In its unit test, a tenth of the checks |
+
+**A wrong guess.** Look-ups first cost 2f ms too, and the figures here are from then. We had supposed that an honest replica asks other seats only while its own vault is down.
+But a search that finds nothing goes to every seat, so one member's flood of those filled an honest replica's links, and another member's search waited behind it (`Queries.AFloodGetsOneReplyEach...`).
+A look-up now costs what a vault's own limit charges for one chunk.
 
 ## What lost
 These were rejected on paper.

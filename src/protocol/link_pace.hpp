@@ -69,13 +69,15 @@ inline bool is_bulk(const PeerMessage& message) {
 // answers, but refusing is work too, so a request that it could not afford is not even read.
 //
 // A replica asks other seats for history only while its own seat lacks it, and a vault looks nothing up. So
-// f seats together have 500 such requests a second read by each process, and one seat 1,500 by all vaults.
+// each process reads 1,000 look-ups a second from f seats together, or half as many requests for copies. That
+// is what a vault serves. Fewer would hold an honest replica's searches up behind those that find nothing,
+// which go to every seat.
 class RequestPrices {
  public:
   RequestPrices() = default;
   RequestPrices(const Cluster& cluster, const LeaseTerms& reader, const LeaseTerms& sender)
-      : look_up_(sender.seat != reader.seat ? 2ms * static_cast<Duration::rep>(cluster.f()) : 0ms),
-        copy_(sender.role == Role::replica ? look_up_ : 0ms) {}
+      : look_up_(sender.seat != reader.seat ? 1ms * static_cast<Duration::rep>(cluster.f()) : 0ms),
+        copy_(sender.role == Role::replica ? 2 * look_up_ : 0ms) {}
 
   [[nodiscard]] Duration of(const PeerMessage& message) const {
     const auto* history = std::get_if<HistoryMessage>(&message);

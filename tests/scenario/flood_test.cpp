@@ -121,7 +121,7 @@ class GreedyReplicas : public Attacks, public testing::WithParamInterface<Seat> 
       const auto* slice = as<Chunks>(message);
       const auto* contents = as<Contents>(message);
       const bool serves = is<Piece>(message) || is<Manifest>(message) || is<Blocks>(message) ||
-                          is<SharedBatch>(message) || is<LookedUp>(message) ||
+                          is<SharedBatch>(message) || is<Roots>(message) ||
                           (contents != nullptr && !contents->batches.empty()) ||
                           (slice != nullptr && !slice->chunks.empty());
       replies += serves && is_victim(from) ? 1 : 0;
@@ -212,11 +212,10 @@ TEST_P(GreedyReplicas, AreSeldomSentABatchThatTheyHaveHad) {
   EXPECT_LT(bytes, 12 * mib);
 }
 
-// These read nothing, so the vault's own limit would let them all through.
-TEST_P(GreedyReplicas, TogetherHaveFewLookUpsRead) {
+// These find nothing, so the vault's own limit would let three times as many through.
+TEST_P(GreedyReplicas, TogetherHaveFewRequestsForHistoryRead) {
   begin(GetParam());
-  const LookUp look_up{1, NumberIn{{Stream::Kind::book, 0}, 1'000'000}};
-  const std::size_t replies = served(Role::vault, HistoryMessage{look_up});
+  const std::size_t replies = served(Role::vault, HistoryMessage{FetchRoots{1, {0, 1'000'000}}});
   EXPECT_GT(replies, 450U);
   EXPECT_LT(replies, 700U);
 }

@@ -191,8 +191,8 @@ TEST_F(Meshes, AnotherSeatsRequestsForHistoryHoldUpItsConnection) {
     const std::vector peers{asker->peers.begin()->first};
     const Time began = loop.now();
     // What has been read already is delivered, so it is the next message that waits.
-    for (u64 query = 0; query < 400; ++query) asker->mesh->send(peers, HistoryMessage{LookUp{query}});
-    ASSERT_TRUE(run_until(loop, [&] { return server->history_messages == 400; }));
+    for (u64 query = 0; query < 800; ++query) asker->mesh->send(peers, HistoryMessage{LookUp{query}});
+    ASSERT_TRUE(run_until(loop, [&] { return server->history_messages == 800; }));
     asker->broadcast(0, 0);
     ASSERT_TRUE(run_until(loop, [&] { return !server->pieces.empty(); }));
     EXPECT_GT(loop.now() - began, 500ms);
