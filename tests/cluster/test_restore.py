@@ -65,15 +65,16 @@ def test_the_guide_restores_a_cluster_from_its_stores(new_cluster, segment_bits)
     said = follow(cluster, TEST_A_BACKUP)
     assert "can be restored" in said and "were read from" in said
     journal = lose_every_replica_under_load(cluster)
-    # The guide trusts seat 0, which `recover` rightly refuses if the kill has left two others a segment ahead.
-    for file in [*cluster.dir.glob("stores/seat[23]/segment/*/*/*/*")]:
-        if not stores.copies_of(store_of(cluster, 0), int(file.name.partition("-")[0])):
-            file.unlink()
-    assert "--trust-seat" in cluster.run("recover", check=False).stderr
-    end = cluster.json("recover", "--trust-seat", 0, "--examine")["stores_end"]
-    assert end["checkpoint"] >= max(stored_heights(cluster, 0))
-    assert end["position"] >= len(list(store_of(cluster, 0).glob("segment/*/*/*/*"))) << segment_bits
-    said = follow(cluster, EXAMINE + RESTORE)
+    # The kill leaves the stores unequal, and the refusal names the seats that reach furthest last.
+    refusal = cluster.run("recover", check=False).stderr
+    assert "--trust-seat" in refusal
+    seat = int(re.findall(r"seats \{(\d+)", refusal)[-1])
+    examined = cluster.json("recover", "--trust-seat", seat, "--examine")
+    end = examined["stores_end"]
+    assert examined["stores_ahead"] == [] and end["checkpoint"] >= max(stored_heights(cluster, seat))
+    assert all(end["position"] >= len(list(store_of(cluster, any_seat).glob("segment/*/*/*/*"))) << segment_bits
+               for any_seat in range(4))
+    said = follow(cluster, (EXAMINE + RESTORE).replace("--trust-seat 0", f"--trust-seat {seat}"))
     assert said.count(f"from position {end['position']} on is LOST") == 2 and "The audit is clean" in said
     assert_restored(cluster, journal, end["position"])
 

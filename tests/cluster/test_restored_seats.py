@@ -55,9 +55,10 @@ def test_2f_restored_seats_wait_for_the_true_ones(new_cluster, request, replicas
     site.power_off(site.machines(*range(replicas)))
     plan = cluster.dir / "cluster.toml"
     plan.write_text(plan.read_text().replace("one_machine = false", "one_machine = true"))
-    if (plain := cluster.run("recover", check=False)).returncode != 0:
-        assert "--trust-seat" in plain.stderr
-        cluster.run("recover", "--trust-seat", true[0])
+    # The true seat's log has a lock on each of its blocks, with signed requests, so nobody need be trusted.
+    recovered = cluster.json("recover")
+    assert recovered["trusted_seat"] is None and any("Complete" in line for line in recovered["text"])
+    assert recovered["entries"] > recovered["proved_entries"]
     cluster.up()
     cluster.verify()
 
