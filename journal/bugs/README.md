@@ -503,3 +503,4 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T1163: The checker counts entries of format 1 into the first window](t1163-the-checker-counts-old-entries-into-window-1.md)
 - [T1181: The test's hostile wardens never answer](t1181-the-hostile-wardens-never-answer.md)
 - [T1232: A feed outruns the journal that the simulator checks it by](t1232-a-feed-outruns-the-simulators-journal.md)
+- [T1324: Two tests of `recover` were made milder after they failed](t1324-two-tests-of-recover-were-made-milder.md)
