@@ -21,4 +21,6 @@ A false alarm is overridden by `--ignore-column`. The words for void are English
 
 Every option that is called account, debit or credit refuses a leading zero, the operators' too, and so does a path of HTTP. Amounts may be padded: that has one reading.
 
+**Cost.** Reading a million rows with three further columns took 2.3 to 2.6 s, against 1.8 to 2.3 s before, in three alternating runs on a busy machine. It was 3.0 to 3.7 s until a cell that repeats the one above it was passed over.
+
 **Tests.** `Contradictions.*`, and `test_an_account_with_a_leading_zero_is_refused_everywhere`.

@@ -98,16 +98,17 @@ std::optional<std::string_view> ColumnMarks::take(std::size_t row, std::string_v
   static const Words debits{"DEBIT", "DBIT", "DIRECTDEBIT"};
   static const Words short_debits{"D", "DB", "DR"};
   static const Words denials{"NO", "N", "FALSE", "F", "0", "-"};
-  if (cell.empty()) return std::nullopt;
+  if (cell.empty() || cell == last_harmless_) return std::nullopt;
   const std::string name = currency_name(cell);
   has_other_texts_ = has_other_texts_ || !is_currency(name);
   if (currencies_.size() < max_currencies) currencies_.emplace(name, row);
-  if (is_void_mark(cell) || (is_of_void_flags_ && !denials.contains(name))) return "marks the row as void";
-  if (cell.size() > max_mark_bytes) return std::nullopt;
+  const std::string word = cell.size() <= max_mark_bytes ? capitals_of(cell) : "";
+  if (is_void_word(word) || (is_of_void_flags_ && !denials.contains(name))) return "marks the row as void";
   // "Dr" is a doctor's title too, and "D" may be anything.
-  if (debits.contains(capitals_of(cell)) || (cell == "DR" && !is_of_titles_) ||
-      (is_of_directions_ && short_debits.contains(capitals_of(cell))))
+  if (debits.contains(word) || (cell == "DR" && !is_of_titles_) ||
+      (is_of_directions_ && short_debits.contains(word)))
     return "marks the row as a debit";
+  last_harmless_ = cell;
   return std::nullopt;
 }
 

@@ -33,6 +33,7 @@ class ColumnMarks {
   bool is_of_void_flags_ = false;
   bool has_other_texts_ = false;  // than currencies
   std::map<std::string, std::size_t> currencies_;
+  std::string last_harmless_;  // most such columns repeat one cell
 };
 
 // Fails if amounts in that currency cannot be written as `format` says.
