@@ -15,7 +15,7 @@ block()
   install(DIRECTORY src/base src/protocol src/os src/net src/client DESTINATION include/keelhold ${component}
     FILES_MATCHING PATTERN *.hpp)
   install(EXPORT client NAMESPACE Keelhold:: FILE KeelholdTargets.cmake DESTINATION lib/cmake/Keelhold ${component})
-  write_basic_package_version_file(KeelholdConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+  write_basic_package_version_file(KeelholdConfigVersion.cmake COMPATIBILITY SameMajorVersion)
   install(FILES cmake/KeelholdConfig.cmake ${CMAKE_BINARY_DIR}/KeelholdConfigVersion.cmake
     DESTINATION lib/cmake/Keelhold ${component})
 endblock()
