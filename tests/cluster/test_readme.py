@@ -25,7 +25,9 @@ def run_page(scratch):
 def test_the_readme(run_page, page):
     said = run_page(page)
     promised = re.search(r'`(\{"id".*\})`', (ROOT / page).read_text())[1]
-    assert promised in re.sub(r',"time":"[^"]*"', "", said)
+    # An earlier release's page shows no time.
+    any_time = ',"time":""' if page == "README.md" else ""
+    assert re.sub(r',"time":"[^"]*"', any_time, promised) in re.sub(r',"time":"[^"]*"', any_time, said)
     assert "Settled: 2500 from account 0 to account 1" in said and "The audit is clean" in said
 
 
