@@ -24,8 +24,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
-- [W920: A young ledger's upgrade fills a mount point](w920-a-young-ledgers-upgrade-fills-a-mount-point.md)
-- [W1101: `recover` names a seat that is behind a store](w1101-recover-names-a-seat-behind-a-store.md)
 
 ## Wrong answers and lost data
 - [W1: A key pays again after `outbox resume`](w1-a-key-pays-again-after-resume.md)
@@ -185,6 +183,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W911: A restart forgets that a disk is old](w911-a-restart-forgets-that-a-disk-is-old.md)
 - [W914: An old copy of a store counts at once after an empty one](w914-an-old-copy-after-an-empty-store.md)
 - [W915: `pay-file` takes the first part of an amount that is cut twice](w915-an-amount-that-is-cut-twice.md)
+- [W920: A young ledger's upgrade fills a mount point](w920-a-young-ledgers-upgrade-fills-a-mount-point.md)
 - [W923: Resumed audits skip the entries beyond a range](w923-resumed-audits-skip-entries-beyond-a-range.md)
 - [W924: An audit's state outlasts its export](w924-an-audits-state-outlasts-its-export.md)
 - [W950: `recover` names a seat to trust that is behind](w950-recover-names-a-seat-that-is-behind.md)
@@ -200,6 +199,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W1030: Repeating a lost settlement clears debts that were never paid](w1030-a-lost-windows-number-is-given-out-again.md)
 - [W1031: The TypeScript client passes over options that it does not know](w1031-the-typescript-client-passes-over-options.md)
 - [W1100: A hole in history stops every recovery](w1100-a-hole-in-history-stops-every-recovery.md)
+- [W1101: `recover` names a seat that is behind a store](w1101-recover-names-a-seat-behind-a-store.md)
 - [W1200: `pay-file` calls rows unpaid that a dead run still pays](w1200-unpaid-rows-are-paid-later.md)
 - [W1201: `pay-file` skips a short row between ditto marks in the first column](w1201-ditto-marks-in-the-first-column.md)
 - [W1204: The C++ library takes an empty key](w1204-the-library-takes-an-empty-key.md)
