@@ -26,6 +26,26 @@ Milliseconds of a processor in each second, summed over the five honest seats. B
 Payments wait for three threads: voting, the log and execution. Only the lanes reach the last two. Fetches cost the most in all, but mostly in vaults, which hold payments up only where they share a machine with replicas.
 Over a third of the vaults' cost there went on reading requests and sending replies, most of them refusals.
 
+## Latency
+Old and new, alternately, without rebuilds and with 1,000 gateways. The shared disk stalled for up to 400 ms now and then, also beside silent seats, which decides the p99 of a whole run.
+
+| One site, ms | p50 | p99 | The worst tactic's p99 over 100 ms, as a mean |
+|---|---|---|---|
+| Before, twice. The first was short of processors | 127, 12.9 | 1,081, 87 | 710, 69 |
+| After, twice | 11.0, 11.0 | 97, 41 | 45, 24 |
+
+Across sites, with `bench/across_sites.py --at 2 --seconds 20 --rate 7000 --gateways 1500 --accounts 200000`, one run each. These include the start of the attack, and the loss of the leader.
+
+| Across sites, ms | p50 | p99 | p99 of the last 5 s |
+|---|---|---|---|
+| No attacker | 96 | 137 | 139 |
+| Two silent | 112 | 193 | 175 |
+| `flood-carefully`, before | 139 | 287 | 258 |
+| After | 117 | 260 | 156 |
+
+**Other attacks,** on one site, for 9 s at 6,000 a second, as p50 and p99: none 9.0, 17; `mint` 8.8, 15; `withhold-batches` 9.1, 17; `garbage` 9.2, 19; `spoil-tags` 10.6, 21; `censor` 9.5, 24;
+`rival-batches` 9.2, 59, nearly all from one second; `equivocate` 19, 254. Under the last, the two seats' wardens rebuilt them 21 times in those 9 s, which we take to be the cause. That is not mended.
+
 ## What cannot be avoided
 A replica cannot tell a hostile seat from an honest one with the same needs. So a hostile seat can always have:
 - the unpaid requests of a door with one stolen gateway key, which is promised 7,000 a second;
@@ -66,7 +86,8 @@ We wanted one rule for all kinds of work, and did not find one that spares an ho
 ## The attack that is tuned to them
 `flood-steadily` does everything at once, at the rates that are served, in batches too small for a pause, and without prepare votes.
 Honest seats spent about 6,100 ms in **every** second, which is what the old attack's replays cost: suppliers and bulk links 700, voting threads 500, vaults 250 and execution 150 more than beside silent seats.
-That filled the 12 cores, and the median was 45 and 83 ms in two runs. So **the bound is lower, and the root is not gone.**
+That filled the 12 cores, and the median was 45 and 83 ms in two runs, and 30 in two at a lower load. Replicas' voting threads also answered 16,000 heartbeats a second.
+Across sites, where the seats have 8 cores, p50 was 381 ms and p99 4,325, with four changes of leader. We did not find out how much of that is from the shared processors. So **the bound is lower, and the root is not gone.**
 
 ## What is left
 - **Repeats at the supplier** are the largest part: 10 MB/s of batches and 10/f of pieces, for ever, from each source. An honest seat needs a burst, and no such rate.
