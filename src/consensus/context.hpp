@@ -12,6 +12,15 @@
 
 namespace keelhold {
 
+// All seats, in their order of succession. Empty under ledger version 2, where they follow by number. It has
+// no bytes here, because a record can grow only at its end: see Chain::since_version_3.
+struct Ranking {
+  std::vector<Seat> seats;
+
+  static Bytes encoding() { return {}; }
+  static bool decode_from(codec::Reader& /*reader*/) { return true; }
+};
+
 // Fixed for one epoch. Ordering starts afresh in each: empty lanes, view 0, no locks.
 struct EpochTerms {
   Epoch epoch;
@@ -19,6 +28,7 @@ struct EpochTerms {
   Roster roster;
   Seat first_leader = 0;
   std::vector<PublicKey> first_keys;  // by seat, as the handovers named them
+  Ranking ranking;
 
   bool has_member(const Lease& lease) const {
     const LeaseTerms& terms = lease.terms;
@@ -26,8 +36,13 @@ struct EpochTerms {
            roster[terms.seat] == terms.incarnation;
   }
 
+  // The first seat of the ranking has just been handed over, and has the last turn in this epoch.
+  bool has_stand_in() const { return !ranking.seats.empty() && ranking.seats[0] != first_leader; }
+
   Seat leader_of(View view) const {
-    return static_cast<Seat>((first_leader + view.value % roster.size()) % roster.size());
+    const u64 turn = view.value % roster.size();
+    if (ranking.seats.empty()) return static_cast<Seat>((first_leader + turn) % roster.size());
+    return ranking.seats[(turn + (has_stand_in() ? 1 : 0)) % roster.size()];
   }
 };
 

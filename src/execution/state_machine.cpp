@@ -5,6 +5,7 @@
 #include "base/overloaded.hpp"
 #include "consensus/cut.hpp"
 #include "execution/block_chain.hpp"
+#include "execution/succession.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -40,7 +41,16 @@ constexpr u64 largest_count = u64{1} << 62;
 
 bool is_sound(const Cluster& cluster, const EpochTerms& terms) {
   return terms.roster.size() == cluster.seats() && terms.first_keys.size() == cluster.seats() &&
-         terms.first_leader < cluster.seats();
+         terms.first_leader < cluster.seats() && (terms.ranking.seats.empty() || is_sound_ranking(terms));
+}
+
+// Gives the terms the rankings that were stored apart from them.
+bool restore_rankings(const Cluster& cluster, Chain& chain) {
+  const std::optional<ChainSinceVersion3>& stored = chain.since_version_3.value;
+  if (!stored) return true;
+  chain.terms.ranking.seats = stored->ranking;
+  if (chain.previous_terms) chain.previous_terms->ranking.seats = stored->previous_ranking;
+  return !stored->ranking.empty() && stored->tokens_full_at.size() == cluster.seats();
 }
 
 bool is_sound(const Cluster& cluster, const Chain& chain) {
@@ -148,6 +158,7 @@ Expected<StateMachine> StateMachine::restore(const Cluster& cluster, const Snaps
                                              const IndexSeed& seed) {
   if (pages.empty()) return failure("the checkpoint has no pages");
   auto chain = decode<Chain>(*pages.front());
+  if (chain && !restore_rankings(cluster, *chain)) return failure("the checkpoint's ranking is malformed");
   if (!chain || !is_sound(cluster, *chain)) return failure("the checkpoint's first page is malformed");
   auto ledger = Ledger::restore(cluster, UnreadPages(pages).subspan(1), seed);
   KEELHOLD_TRY(ledger);
@@ -236,6 +247,7 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   // count for nothing in the next epoch.
   const bool begins_era = std::exchange(header.era, ledger_.era()) != ledger_.era();
   execution.ends_epoch = begins_era || header.roster != chain_.terms.roster;
+  execution.ends_epoch = execution.ends_epoch || ends_stand_in(block);
   if (execution.ends_epoch) begin_epoch(block);
 
   chain_.operations_since_checkpoint += execution.operations;
@@ -323,13 +335,38 @@ Disposition StateMachine::hand_over(const HandoverOrder& order) {
   const bool is_soon = block_time_ < last.time + cluster_->genesis().min_handover_gap &&
                        header.height < last.height + handover_gap_blocks;
   if (!begins_term && is_soon) return Disposition::too_early;
+  if (ChainSinceVersion3* added = since_version_3()) {
+    Time& full_at = added->tokens_full_at[order.seat];
+    // A new warden does not pay for what a thief has spent.
+    if (begins_term) full_at = {};
+    if (!follows_other_seats(*cluster_, chain_.handovers, order.seat) &&
+        !take_handover_token(*cluster_, full_at, block_time_))
+      return Disposition::too_early;
+  }
   last = {block_time_, header.height, order.first_key};
   header.roster[order.seat] = order.to;
   return Disposition::executed;
 }
 
-// The leader has just proved itself, so it stays, unless it is the one that leaves. No timeout is needed.
+ChainSinceVersion3* StateMachine::since_version_3() {
+  if (ledger_.state().counters().version < 3) return nullptr;
+  std::optional<ChainSinceVersion3>& added = chain_.since_version_3.value;
+  if (!added) {
+    chain_.terms.ranking.seats = first_ranking(chain_.terms);
+    added = {.ranking = chain_.terms.ranking.seats, .tokens_full_at = std::vector<Time>(cluster_->seats())};
+  }
+  return &*added;
+}
+
+bool StateMachine::ends_stand_in(const Block& block) const {
+  const EpochTerms& terms = chain_.terms;
+  return terms.has_stand_in() &&
+         has_stood_in_long_enough(terms, block, chain_.handovers[terms.ranking.seats[0]].time);
+}
+
+// Under version 2 the leader stays, or else the deputy that it has named follows it.
 void StateMachine::begin_epoch(const Block& last) {
+  ChainSinceVersion3* added = since_version_3();
   BlockHeader& header = chain_.header;
   const auto leader = static_cast<Seat>(last.leader % cluster_->seats());
   const auto deputy = static_cast<Seat>(last.deputy % cluster_->seats());
@@ -339,6 +376,9 @@ void StateMachine::begin_epoch(const Block& last) {
       chain_.terms, EpochTerms{header.epoch, header.height, header.roster, leader_stays ? leader : deputy});
   for (const LastHandover& one : chain_.handovers) chain_.terms.first_keys.push_back(one.first_key);
   chain_.tips.clear();
+  if (added == nullptr) return;
+  rank_seats(chain_.terms, *chain_.previous_terms, last, chain_.handovers);
+  added->previous_ranking = std::exchange(added->ranking, chain_.terms.ranking.seats);
 }
 
 bool StateMachine::is_checkpoint_due(Time time_before) const {

@@ -1,18 +1,20 @@
 #pragma once
 
+#include "base/versioned.hpp"
 #include "consensus/context.hpp"
 #include "consensus/cut.hpp"
+#include "execution/handover_pace.hpp"
 #include "ledger/ledger.hpp"
 #include "ledger/prefetch.hpp"
 #include "protocol/door_link_messages.hpp"
 
 namespace keelhold {
 
-// A seat's latest handover, and its block.
-struct LastHandover {
-  Time time;  // the block's own, which the ledger's may be ahead of
-  Height height;
-  PublicKey first_key{};
+// A chain has this from its first handover or new epoch under ledger version 3.
+struct ChainSinceVersion3 {
+  std::vector<Seat> ranking;           // that of `terms`
+  std::vector<Seat> previous_ranking;  // that of `previous_terms`
+  std::vector<Time> tokens_full_at;    // by seat: see take_handover_token()
 };
 
 // The live state that is not the ledger's. It is the first page of every checkpoint.
@@ -28,6 +30,7 @@ struct Chain {
   Digest blocks{};                // of the BlockChain through this height
   Height last_entry_height;       // of the latest block that added to the journal
   Time first_entry_time;          // of the first since the last checkpoint, if there is one
+  Appended<ChainSinceVersion3> since_version_3;
 };
 
 // Ready to be sent to the lane's writer, so that the thread that votes does nothing for a single request.
@@ -100,7 +103,10 @@ class StateMachine {
   // Into `result_`.
   void execute(const Decoded& decoded, const Digest& digest);
   Disposition hand_over(const HandoverOrder& order);
+  bool ends_stand_in(const Block& block) const;
   void begin_epoch(const Block& last);
+  // Begins it if need be. Null under an earlier version.
+  ChainSinceVersion3* since_version_3();
   bool is_checkpoint_due(Time time_before) const;
 
   const Cluster* cluster_;

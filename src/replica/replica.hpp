@@ -49,6 +49,8 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
 
   ReplicaPhase phase() const;
   ReplicaReport report() const;
+  // Null until it has a state.
+  const Chain* chain() const { return state() != nullptr ? &state()->chain() : nullptr; }
 
  private:
   using Peer = ReplicaPeers::Peer;

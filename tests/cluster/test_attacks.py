@@ -89,10 +89,10 @@ def matrix():
 
 
 def lead_until(cluster, attacker, act):
-    """A false alarm may have cost the attacker the lead. Rebuilding each other leader brings it round again."""
+    """A false alarm may have cost the attacker the lead. Offering it to each seat brings it round again."""
     def has_acted():
-        if not attacker.has_said(act) and (leader := cluster.leader()) != attacker.seat():
-            cluster.rebuild(leader)
+        if not attacker.has_said(act) and cluster.leader() != attacker.seat():
+            cluster.offer_the_lead(lambda: attacker.has_said(act))
         return attacker.has_said(act)
 
     wait_until(f"the leader has {act}", has_acted)
@@ -102,7 +102,7 @@ def equivocate_as_leader(cluster, seat, attacks):
     """An attacker whose first act is a false vote is convicted before it proposes, and so is each of its successors. It begins anew."""
     def attempt():
         if (leader := cluster.leader()) != seat:
-            return cluster.rebuild(leader)
+            return cluster.depose(leader)
         with ExitStack() as trial:
             attacker = trial.enter_context(Attacker(cluster, "--seat", seat, "--persist", "equivocate"))
             wait_until("it has equivocated", lambda: any(attacker.has_said(f"{act} two blocks") for act in ("proposed", "prepared")))

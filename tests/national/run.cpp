@@ -17,7 +17,8 @@ Plan plan_for(const Setting& setting) {
                          .opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000},
                          .checkpoint_blocks = 4096,
                          .checkpoint_operations = 300'000,
-                         .door_hosts = 2},
+                         .door_hosts = 2,
+                         .opening_version = setting.ledger_version},
                         setting.period);
   plan.wardens.doors = 1;
   plan.weather = {.shortest_delay = local_hop - 50us, .longest_delay = local_hop + 50us};

@@ -26,6 +26,7 @@ struct Setting {
   Seat seats = 7;
   u32 sites = 4;
   u32 first_site = 0;  // seat 0's, which leads at first
+  LedgerVersion ledger_version = newest_ledger_version;
   Duration length = 60s;
   Duration period = 16min;
   Duration stall_gap{};  // the mean for each honest host; zero for no stalls

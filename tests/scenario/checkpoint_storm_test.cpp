@@ -14,6 +14,7 @@ class CheckpointStorms : public Scenario {
 
   std::size_t checkpoints_in_ten_seconds(bool ends_epochs) {
     begin(calm_plan({.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000},
+                     .min_handover_gap = 0s,
                      .checkpoint_blocks = 4096,
                      .checkpoint_operations = 300'000}));
     terms_ = take_over(hostile).lease().terms;

@@ -45,7 +45,10 @@ class SoakFirstRuns : public Scenario {
   // Each door in turn fills the seat's room in a run that is never certified, and then opens one that is.
   void expect_a_bounded_log(bool ends_epochs) {
     const Opening opening{.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000};
-    begin(calm_plan({.opening = opening, .checkpoint_blocks = 4096, .checkpoint_operations = 300'000}));
+    begin(calm_plan({.opening = opening,
+                     .min_handover_gap = 0s,
+                     .checkpoint_blocks = 4096,
+                     .checkpoint_operations = 300'000}));
     ASSERT_TRUE(settles());
     std::vector<std::unique_ptr<StolenDoor>> doors;
     for (u8 slot = 1; slot <= 8; ++slot) doors.push_back(std::make_unique<StolenDoor>(stage(), slot));

@@ -16,7 +16,7 @@ class Relays : public Scenario {
   void begin_relay(Duration skew) {
     skew_ = skew;
     const Opening opening{.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000};
-    begin(calm_plan({.seats = 7, .opening = opening, .checkpoint_blocks = 4096}));
+    begin(calm_plan({.seats = 7, .opening = opening, .min_handover_gap = 0s, .checkpoint_blocks = 4096}));
     ASSERT_TRUE(settles());
     replica(2).runtime().options().skew = skew;
     stage().run_for(1s);

@@ -31,6 +31,9 @@ class AgreementWatch {
   bool is_stolen(const Lease& lease) const { return is_stolen(lease.terms.key); }
   // The incarnation may have forgotten votes. What it attests must still be right.
   void note_spoiled(Seat seat, Incarnation incarnation) { forgetful_.insert({seat, incarnation}); }
+  bool is_spoiled(const Lease& lease) const {
+    return forgetful_.contains({lease.terms.seat, lease.terms.incarnation});
+  }
   // Its disk is set back, perhaps to before it was made. It may lack locks, but must still never vote twice.
   void note_restored(Seat seat, Incarnation incarnation);
   // A restored warden may use the number of a successor again that it had given up and wiped.

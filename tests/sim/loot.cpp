@@ -65,14 +65,12 @@ void Loot::note_attestation(const Lease& sender, const Attestation& attestation)
     known.endorsements[sender.terms.seat] = {sender, signature};
     return;
   }
+  if (const EpochTerms* terms = stage_.succession.terms_of(header.epoch))
+    epochs.try_emplace(header.epoch, OfEpoch{*terms, Tips{}});
   // The header of a checkpoint comes without its block.
   const auto found = epochs.find(block.epoch);
   if (found == epochs.end() || digest_of(block) != header.block) return;
   raise_tips(found->second.executed, block.tips);
-  if (epochs.contains(header.epoch)) return;
-  const bool leader_stays = header.roster[block.leader] == found->second.terms.roster[block.leader];
-  epochs[header.epoch] = {
-      {header.epoch, header.height, header.roster, leader_stays ? block.leader : block.deputy}, Tips{}};
 }
 
 std::vector<Progress> Loot::positions_of(const Lease& replica) const {

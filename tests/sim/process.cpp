@@ -44,6 +44,7 @@ Process::~Process() {
 }
 
 void Process::send(std::span<const PeerId> peers, const PeerMessage& message) {
+  if (replica_ && replica_->chain() != nullptr) stage_.succession.on_send(lease(), *replica_->chain(), message);
   if (hooks.send_to_peer) {
     stage_.watch.note_intercepted(lease(), message);
     for (const PeerId peer : peers) hooks.send_to_peer(peer, message);

@@ -8,6 +8,7 @@
 #include "fakes/test_cluster.hpp"
 #include "protocol/clock_messages.hpp"
 #include "sim/agreement_watch.hpp"
+#include "sim/succession_watch.hpp"
 
 namespace keelhold::sim {
 
@@ -55,6 +56,7 @@ class Stage {
   TestCluster keys;
   FakeNetwork network;
   AgreementWatch watch;
+  SuccessionWatch succession{*this};
   RuntimeOptions job_times;
   // Sees every message between peers, after the watch.
   std::function<void(const FakeNode& from, const PeerMessage&)> on_send;

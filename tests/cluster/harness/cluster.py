@@ -14,6 +14,7 @@ from .waiting import PATIENCE_S, wait_until
 # Requests a second: light enough for seven replicas on two cores.
 LIGHT_RATE = 100
 NEWEST_VERSION = 3
+STAND_IN_S = 6
 
 
 class Cluster:
@@ -100,6 +101,24 @@ class Cluster:
         before = self.seat(seat)["rebuilds"]
         self.run("rebuild", "--seat", seat)
         wait_until(f"seat {seat} is rebuilt", lambda: self.seat(seat)["rebuilds"] > before)
+
+    def depose(self, seat):
+        """Stops the leader's replica while a read waits. Unlike a rebuild, that passes the lead on for good."""
+        with paused([self.replica(seat)]):
+            self._try_a_read()
+
+    def offer_the_lead(self, has_acted):
+        """Lets the second seat stand in, with no seat away. Unless has_acted() then, the ranking moves on by one."""
+        self.rebuild(self.leader())
+        over = time.monotonic() + STAND_IN_S + 1
+        while time.monotonic() < over:
+            self._try_a_read()
+            if has_acted():
+                return
+        self.depose(self.leader())
+
+    def _try_a_read(self):
+        self.run("balance", 0, "--gateway", self.shape.spare_gateway(0), "--timeout", 1, check=False)
 
     def kill_everything(self):
         """Freezes all before it kills any, so that none gets to react to another's death."""
