@@ -104,6 +104,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [One log, and what a sync costs](log-writes.md)
 - [Finding out an old disk](old-disks.md) (superseded)
 - [One rule for the leader](one-rule-for-the-leader.md)
+- [An agreed order of succession](order-of-succession.md)
 - [Ordering on slots of the clock](ordering-on-slots.md)
 - [Prepares promise the disk, and summaries do not](prepares-promise-the-disk.md)
 - [Grouping batches, syncs and summaries](rounds.md) (superseded)
@@ -140,6 +141,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Checkpoints that cost little, for 2 million accounts and for 100 million](large-state.md)
 - [Limiting network, disk and processors without privileges](limits-without-privileges.md)
 - [A replica that outlived its lease](outliving-a-lease.md)
+- [How often a warden may end an epoch](pace-of-handovers.md)
 - [Running exactly the approved bytes, and leaving nothing behind](sandbox.md)
 - [Sharing a listener among strangers](sharing-a-listener.md)
 - [Start the successor first, or kill first?](successor-first.md)
