@@ -6,6 +6,12 @@
 
 **Cause.** The vault found the damage 69 ms before its successor replaced it, and had repaired it 25 ms later. It reports every 100 ms, and from the replacement on the warden reads only the successor, which finds nothing wrong.
 
-**Open.** No fix was tried. The warden would have to read a last report from the vault that it ends, or the successor would have to count the damaged copies that stay in the store.
+**Fix.** Word of the damage now goes ahead of the repair. The vault reports it before it fetches a good copy, and its agent passes that on at once. The warden takes it from any vault on the seat's store: also from a successor, and from one that it has ordered to end.
+The warden also compared a successor's count of repairs with its predecessor's, which could hide a repair. It now counts each from zero.
 
-**Test.** That test counts as an expected failure only if no seat has raised the alarm, and the log shows the repair within half a second of that vault's replacement. All its other checks come first. Nobody else has read that change, and no test forces the race.
+**What lost.** We first had the vault wait a second before a repair, so that several reports showed the damage. `Queries.DamageMetByAQueryIsBypassedAndRepairedAtOnce` failed, and rightly: no repair should wait for an alarm. [The patch](../alternatives/repairs-wait-for-their-report.patch) is kept.
+A last report from an ended vault would need a new field in the agent's report. Counting the damaged copies in the store shows nothing, since they stay for ever, and bear no date.
+
+**Limit.** An agent passes on at most 16 changes of one process at once, and later ones with its beat.
+
+**Tests.** `VaultKeeping.DamageThatOnlyALeavingVaultReportsRaisesTheAlarm` and `VaultKeeping.ASuccessorsRepairIsShownAlthoughItsPredecessorHadMadeAsMany`. `test_the_scrub_repairs_a_flipped_bit` has lost its excuse. No test forces the vault's own prompt report.

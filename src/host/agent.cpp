@@ -155,7 +155,9 @@ void Agent::on_process_message(Bay bay, FromProcess message) {
                         [&](VaultReport& report) {
                           cut_lists(report);
                           if (report.census == Census::complete) machine_.mark_store_filled(bay);
-                          if (!known.vault || known.vault->serving != report.serving) note_change();
+                          if (!known.vault || known.vault->serving != report.serving ||
+                              (known.vault->damaged.empty() && !report.damaged.empty()))
+                            note_change();
                           known.vault = std::move(report);
                         },
                         [&](DoorReport& report) {

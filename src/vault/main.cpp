@@ -8,5 +8,12 @@ int main(int argc, char** argv) {
   VaultShell shell(*process, process->mesh());
   Vault& vault = shell.vault();
   process->mesh().start(vault);
-  process->run({.poll = [&] { return vault.poll(); }, .report = [&] { return FromProcess{vault.report()}; }});
+  // Damage is reported before its repair begins, since the vault may be ended before its next beat.
+  bool had_damage = false;
+  const auto poll = [&] {
+    const VaultReport report = vault.report();
+    if (!std::exchange(had_damage, !report.damaged.empty()) && had_damage) process->report(report);
+    return vault.poll();
+  };
+  process->run({.poll = poll, .report = [&] { return FromProcess{vault.report()}; }});
 }

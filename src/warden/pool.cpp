@@ -249,8 +249,13 @@ const ReplicaReport* Pool::replica_report(const Disk& disk) const {
   return running != nullptr && running->replica ? &*running->replica : nullptr;
 }
 
+// A vault is heard until its host has taken the order to end it, since it works on until then.
 const VaultReport* Pool::vault_report(const Disk& disk) const {
   const ProcessReport* running = process(disk);
+  if (disk.is_ordered_to<Wipe>() && !is_silent(disk.place.host)) {
+    const BayReport* leaving = bay(disk.place);
+    if (leaving != nullptr && leaving->process) running = &*leaving->process;
+  }
   return running != nullptr && running->vault ? &*running->vault : nullptr;
 }
 

@@ -96,6 +96,8 @@ void VaultKeeper::keep_running(Store store, Health& health) {
                   running.front()->incarnation);
     pool_.wipe(*running.front());
     if (store == Store::main) ++state_.vault.rebuilds;
+    // Each process counts its own.
+    if (store == Store::main && last_report_) last_report_->repaired = 0;
     health.failures = 0;
     return;
   }
@@ -270,6 +272,13 @@ void VaultKeeper::observe_hosts() {
 
 void VaultKeeper::observe() {
   observe_hosts();
+  // Also of a successor, or of a vault that is leaving, whose count of repairs may never be seen.
+  for (const Disk& bay : state_.vault.bays) {
+    const VaultReport* report = pool_.vault_report(bay);
+    const bool is_main = settings_.shared_store || bay.place.host == state_.vault.last_host;
+    if (is_main && report != nullptr && !report->damaged.empty())
+      repair_shown_until_ = runtime_.now() + time_to_recover;
+  }
   last_whole_ = std::min(last_whole_, runtime_.now());
   if (std::chrono::abs(runtime_.now() - sealed_noted_) >= time_to_recover) {
     sealed_noted_ = runtime_.now();
@@ -359,7 +368,7 @@ void VaultKeeper::describe_store(const VaultReport& report, WardenStatus& status
   if (!report.damaged.empty()) {
     alarm("segment_damaged", "has damage in " + list_of(report.damaged));
   } else if (runtime_.now() < repair_shown_until_) {
-    alarm("segment_damaged", "had damage, which is repaired");
+    alarm("segment_damaged", "has just had damage");
   }
   if (!report.lost.empty()) {
     alarm("history_lost",

@@ -1,11 +1,9 @@
 """A store that is full, damaged, lost or attacked costs no payment and no entry, and its seat raises an alarm."""
 
-import json
 import re
 import resource
 import shutil
 import subprocess
-from datetime import datetime, timedelta
 
 import pytest
 
@@ -56,16 +54,6 @@ def test_a_full_store_takes_no_part_of_an_object_and_catches_up(move_to_tmpfs, n
     assert not any(has_raised(cluster, seat, name) for seat in range(4) for name in ("segment_damaged", "history_lost"))
 
 
-def was_repaired_by_a_leaving_vault(log):
-    """Within half a second of its replacement. A vault reports ten times a second, through its agent."""
-    def logged(text):
-        return [json.loads(line) for line in log.splitlines() if text in line]
-
-    repair = logged("is repaired")[0]
-    return any(abs(datetime.fromisoformat(end["time"]) - datetime.fromisoformat(repair["time"])) < timedelta(seconds=0.5)
-               for end in logged(f'of the vault has replaced {repair["incarnation"]}"'))
-
-
 @pytest.mark.parametrize("kind, level", [("segment", 0), ("page", 1), ("index", 1)])
 def test_the_scrub_repairs_a_flipped_bit(new_cluster, kind, level):
     cluster = new_cluster(rebuild_period=SHORT_PERIOD, **HISTORY)
@@ -80,10 +68,7 @@ def test_the_scrub_repairs_a_flipped_bit(new_cluster, kind, level):
     wait_until("the repair is reported", lambda: "is repaired" in cluster.log(SEAT))
     assert_all_is_well(cluster, load)
     assert [copy.read_bytes() for copy in copies_of(store, 2, kind, level)] == [flipped, original]
-    raised = [seat for seat in range(4) if has_raised(cluster, seat, "segment_damaged")]
-    if not raised and was_repaired_by_a_leaving_vault(cluster.log(SEAT)):
-        pytest.xfail("R1233: the vault was replaced before its next report")
-    assert raised == [SEAT]
+    assert [seat for seat in range(4) if has_raised(cluster, seat, "segment_damaged")] == [SEAT]
 
 
 def test_an_entry_that_is_lost_everywhere_raises_an_alarm_until_a_backup_is_put_back(new_cluster):

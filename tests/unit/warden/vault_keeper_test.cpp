@@ -201,6 +201,31 @@ TEST_F(VaultKeeping, EachTroubleOfTheStoreHasItsAlarm) {
   }
 }
 
+TEST_F(VaultKeeping, ASuccessorsRepairIsShownAlthoughItsPredecessorHadMadeAsMany) {
+  begin();
+  seat->tamper_vault = [](Incarnation /*own*/, VaultReport& report) { report.repaired = 1; };
+  ASSERT_TRUE(raises("segment_damaged", 1s));
+  ASSERT_TRUE(seat->run_until([&] { return !seat->has_alarm("segment_damaged"); }, 30s));
+  ASSERT_TRUE(is_replaced_within(21s));
+  EXPECT_TRUE(raises("segment_damaged", 1s));
+}
+
+// R1233. The report is sent while the order to end that vault is on its way.
+TEST_F(VaultKeeping, DamageThatOnlyALeavingVaultReportsRaisesTheAlarm) {
+  begin();
+  const DiskStatus leaving = vault();
+  RigHost& home = host();
+  const auto rebuilds = [&] { return seat->warden->status().vault_rebuilds; };
+  ASSERT_TRUE(seat->run_until([&, before = rebuilds()] { return rebuilds() > before; }, 21s));
+  ASSERT_TRUE(home.processes.contains(leaving.place.bay));
+  seat->tamper_vault = [&](Incarnation own, VaultReport& report) {
+    if (own == leaving.incarnation) report.damaged = {{0, 2}};
+  };
+  home.tick();
+  EXPECT_TRUE(raises("segment_damaged", 1s));
+  EXPECT_TRUE(seat->run_until([&] { return !seat->has_alarm("segment_damaged"); }, 6s));
+}
+
 TEST_F(VaultKeeping, AHostileVaultsListsAreCutShort) {
   begin();
   seat->tamper_vault = [](Incarnation /*own*/, VaultReport& report) {
