@@ -87,10 +87,13 @@ We wanted one rule for all kinds of work, and did not find one that spares an ho
 `flood-steadily` does everything at once, at the rates that are served, in batches too small for a pause, and without prepare votes.
 Honest seats spent about 6,100 ms in **every** second, which is what the old attack's replays cost: suppliers and bulk links 700, voting threads 500, vaults 250 and execution 150 more than beside silent seats.
 That filled the 12 cores, and the median was 45 and 83 ms in two runs, and 30 in two at a lower load. Replicas' voting threads also answered 16,000 heartbeats a second.
-Across sites, where the seats have 8 cores, p50 was 381 ms and p99 4,325, with four changes of leader. We did not find out how much of that is from the shared processors. So **the bound is lower, and the root is not gone.**
+Across sites, where the seats have 8 cores, p50 and p99 were 381 and 4,325 ms in one run, with four changes of leader, and 262 and 1,212 in another.
+With the new rules switched off by their mutants, they were 344 and 1,130. Vaults took 1.5 cores in all three, against 0.4 beside silent seats: this attack's look-ups read as many chunks as a vault allows.
+We did not find out how much of the latency comes from the shared processors. So **against a tuned attacker these rules gain little, and the root is not gone.**
 
 ## What is left
-- **Repeats at the supplier** are the largest part: 10 MB/s of batches and 10/f of pieces, for ever, from each source. An honest seat needs a burst, and no such rate.
+- **Look-ups that read chunks** still get 1,000/f chunks a second from each vault, for ever.
+- **Repeats at the supplier** are the largest part at a replica: 10 MB/s of batches and 10/f of pieces, for ever, from each source. An honest seat needs a burst, and no such rate.
 - **10,000 unpaid requests a second** can fall only together with the door's promise to each member. The door would have to tell a member's reads and copies from its payments.
 - A seat's doors are read at 160 MB/s, even if the lane takes none of it. The sender pays as much to send it. No attack does that yet.
 - Handshakes have no rate for each source, only a low priority.
