@@ -63,6 +63,8 @@ changed seats during a stall, and the new one gives a silent door 250 ms for its
 we did not play that run again, so we cannot say that they had the same cause.
 
 ## Two connections, and more on need
+This was later undone, since [those dials made storms](no-dials-for-lateness.md).
+
 The price was too high. On a quiet 32-core machine at 13 seats, with 6,000 gateways and 30,000 transfers a second, 991841a kept 30,000 connections.
 Handshakes took 4.3 cores, the machine saturated, and **p99 was 860 to 1,196 ms, where f2905ea, with two connections a gateway, had 95 to 124.**
 We had counted each seat's share of the connections, and not the handshakes that every rebuild costs.

@@ -22,5 +22,7 @@ So a gateway that seldom pays takes an ordinary answer for a late one. Its copie
 | 5 ms | 0 | 40 |
 | 300 ms | 189 | 74 |
 
-**What was tried.** No fix. Those limits also bound how long colluding doors can hold a request, so they cannot simply follow what doors do.
+**The dials are fixed:** [a gateway keeps f+1 doors, and lateness makes none](../no-dials-for-lateness.md). The test now has 60 handshakes at either delay, and `Storms.*` has doors that handshakes slow down.
+
+**The copies are still open.** The test makes 220 of them. The first two limits also bound how long colluding doors can hold a request, so they cannot simply follow what doors do.
 They could be scaled by a usual latency that the operators state.

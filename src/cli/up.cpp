@@ -42,11 +42,12 @@ Expected<> parse_flag(const char* flag, const std::optional<std::string>& text,
 // Door processes cost CPU time, and a large cluster on one machine has none to spare.
 u16 doors_for(std::size_t seats, std::size_t gateways) {
   constexpr std::size_t cores_per_seat = 4;
-  // Each has two connections. That leaves room for a lost seat's in a process that may open 20,000 files.
-  constexpr std::size_t gateways_per_door = 6000;
-  if (seats > 0 && gateways > seats * gateways_per_door)
+  // That leaves room for a lost seat's in a process that may open 20,000 files.
+  constexpr std::size_t connections_per_door = 12'000;
+  const std::size_t connections = gateways * ((seats + 2) / 3);  // f + 1 each
+  if (seats > 0 && connections > seats * connections_per_door)
     return static_cast<u16>(
-        std::min((gateways - 1) / (seats * gateways_per_door) + 1, limits::lanes_per_seat / 2));
+        std::min((connections - 1) / (seats * connections_per_door) + 1, limits::lanes_per_seat / 2));
   return seats <= 7 || available_cores() >= cores_per_seat * seats ? default_doors : 0;
 }
 

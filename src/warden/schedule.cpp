@@ -35,7 +35,7 @@ Time Schedule::vault_turn_after(Time time) const {
   return turn_after(period_ * (2 * seat_ + 1) / (2 * seats_), time);
 }
 
-// Gateways keep doors in two seats, so no two doors of the cluster have their turns together. Nor do a door
+// Gateways keep doors in f+1 seats, so no two doors of the cluster have their turns together. Nor do a door
 // and a replica: a handover and a wave of handshakes would add up.
 Time Schedule::door_turn_after(u16 door, Time time) const {
   const Duration between_replica_turns = period_ / seats_;

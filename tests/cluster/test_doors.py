@@ -1,6 +1,7 @@
 """Doors are processes of their own, trusted with nothing, and rebuilt like everything else."""
 
 import subprocess
+import time
 from contextlib import ExitStack
 
 import pytest
@@ -62,9 +63,12 @@ def test_hostile_doors_in_most_seats_and_a_hostile_replica_gain_nothing(new_clus
         forger = attacks.enter_context(Attacker(cluster, "--seat", 2, "--only-doors", "--persist", "mint"))
         liar.wait_for("with f seats and a door")
         forger.wait_for("forged a request")
+        # A minute for each of the two seats beyond f. For the last 30 s of that, bench waits by itself.
+        honest_door_due = time.monotonic() + 2 * 60 - 30
         cluster.rebuild(1)
         liar.wait_for(r"(?s)holds the door.*holds the door")
         assert not liar.has_said("holds incarnation")
         cluster.wait_for_progress()
+        time.sleep(max(0, honest_door_due - time.monotonic()))
         assert load.finish()["false_answers_caught"] > 0
         cluster.verify()

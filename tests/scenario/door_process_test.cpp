@@ -10,15 +10,15 @@ class DoorProcesses : public Scenario {
   SeatMachines::Room door(Seat seat) { return machines(seat).doors().at(0); }
 
   // The longest that one of a steady stream of payments waits.
-  Duration pay_for(Duration duration) {
+  Duration pay_for(Duration duration, Duration limit = 1min) {
     Duration longest{};
     for (const Time end = stage().now() + duration; stage().now() < end; stage().run_for(50ms)) {
       const Time due = stage().now();
       const u64 verdicts = stage().counts().contains("verdicts") ? stage().counts().at("verdicts") : 0;
       pay();
-      EXPECT_TRUE(eventually([&] {
-        return stage().counts().contains("verdicts") && stage().counts().at("verdicts") > verdicts;
-      }));
+      EXPECT_TRUE(eventually(
+          [&] { return stage().counts().contains("verdicts") && stage().counts().at("verdicts") > verdicts; },
+          limit));
       longest = std::max(longest, stage().now() - due);
     }
     return longest;
@@ -100,7 +100,8 @@ TEST_P(OneHonestDoor, IsFoundAmongDoorsThatPassNothingOn) {
     stage().scheduler.after(20ms, order_a_read);
   };
   order_a_read();
-  EXPECT_LT(pay_for(1s), 5s);
+  constexpr Duration bound = 2min;  // for the two seats beyond f
+  EXPECT_LT(pay_for(1s, bound), bound);
 }
 
 INSTANTIATE_TEST_SUITE_P(InEachSeat, OneHonestDoor, testing::Values(0, 1, 2, 3));

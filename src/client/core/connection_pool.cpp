@@ -14,17 +14,17 @@ constexpr Duration redial_spread = 1500ms;
 constexpr Duration first_retry = 200ms;
 constexpr Duration first_avoidance = 4s;
 constexpr Duration avoidance_max = 32s;
-// A connection that has lasted this long clears its seat's failures.
+// A connection that has served this long was worth its handshake.
 constexpr Duration stable_age = 5s;
+// Each time that a door hangs up, another seat's gets a handshake too. So failures are remembered this long.
+constexpr Duration failure_memory = 1min;
+// Between handshakes with one seat, doubling from `first_retry` while they lead to nothing.
+constexpr Duration max_handshake_gap = 16s;
 // After a blackout every door is joining, and going round them would cost a handshake at each step.
 constexpr Duration joining_timeout = 2s;
 constexpr Duration linger = 1s;
-constexpr std::size_t usual_doors = 2;
-// Extras are closed after one to two times this long without need.
-constexpr Duration calm_time = 5s;
 // For a door that stops serving twice within `stable_age`.
 constexpr Duration barring_time = 1s;
-constexpr Duration favour_time = 10min;
 
 }  // namespace
 
@@ -39,10 +39,7 @@ ConnectionPool::ConnectionPool(Trust& trust, Runtime& runtime, DoorLinks& links,
     : trust_(trust),
       runtime_(runtime),
       links_(links),
-      widest_(trust.cluster().weak_quorum()),
-      usual_(std::min(usual_doors, widest_)),
-      wanted_(usual_),
-      budget_(runtime, static_cast<u32>(widest_ - usual_)),
+      wanted_(trust.cluster().weak_quorum()),
       scores_(runtime, trust.cluster().seats()) {
   for (Seat seat = 0; seat < trust.cluster().seats(); ++seat)
     seats_.push_back({{trust.cluster().hosts_of(seat), runtime}});
@@ -96,13 +93,10 @@ void ConnectionPool::send(DoorId id, const ToDoor& message) {
   links_.send(id, message);
 }
 
-std::size_t ConnectionPool::rank_of(Seat seat) const {
-  return seat == favourite_ && runtime_.now() < favoured_until_ ? 0 : 1 + seats_[seat].rank;
-}
-
 void ConnectionPool::sort_routes() {
   std::ranges::sort(connections_, {}, [&](const Connection& one) {
-    return std::tuple(scores_.ejection(one.seat), one.state != DoorState::open, rank_of(one.seat), one.id);
+    return std::tuple(scores_.ejection(one.seat), one.state != DoorState::open, seats_[one.seat].rank,
+                      one.id);
   });
   routes_.clear();
   for (const Connection& one : connections_) {
@@ -125,13 +119,15 @@ void ConnectionPool::on_up(DoorId id, const PublicKey& key) {
 void ConnectionPool::on_down(DoorId id) {
   Connection* connection = find(id);
   if (connection == nullptr) return;
-  const bool was_empty_host = is_visited(*connection) && !connection->key;
+  SeatState& seat = seats_[connection->seat];
+  const Time now = runtime_.now();
+  const bool was_wasted = connection->key && (!connection->state || now - connection->dialled <= stable_age);
+  if (was_wasted) ++seat.wasted_handshakes;
   if (connection->serves()) {
     set_state(*connection, DoorState::joining);
     back_off(find(id)->seat, true);
   }
   drop(id);
-  if (was_empty_host) visit_next_host();
 }
 
 void ConnectionPool::on_greeting(DoorId id, const Greeting& greeting) {
@@ -149,6 +145,7 @@ void ConnectionPool::on_greeting(DoorId id, const Greeting& greeting) {
   if (greeting.members.size() == seats_.size()) connection->members = greeting.members;
   EndpointDiscovery& discovery = seats_[connection->seat].discovery;
   discovery.learn(terms);
+  discovery.on_greeted(connection->address);
   // Only when it begins to leave, so a door cannot have signatures checked without end.
   const bool begins_to_leave = greeting.state == DoorState::leaving && connection->state != greeting.state;
   if (begins_to_leave && greeting.successor && is_door_of_seat(*greeting.successor))
@@ -181,7 +178,11 @@ void ConnectionPool::set_state(Connection& connection, DoorState state) {
     connection.claimed = state;
     return;
   }
-  if (connection.serves() && now - connection.dialled > stable_age) seats_[connection.seat].failures = 0;
+  if (SeatState& seat = seats_[connection.seat];
+      connection.serves() && now - connection.dialled > stable_age) {
+    seat.wasted_handshakes = 0;
+    if (now - seat.failed_at > failure_memory) seat.failures = 0;
+  }
   if (connection.serves() && state == DoorState::joining) {
     lost_.push_back(connection.id);
     if (dial_after_ <= now) dial_after_ = now + between(runtime_, 0s, redial_spread);
@@ -198,7 +199,10 @@ void ConnectionPool::back_off(Seat seat, bool is_alone_at_fault) {
   SeatState& state = seats_[seat];
   const Time now = runtime_.now();
   state.discovery.end_sweep();
-  state.retry_at = now + jittered(runtime_, doubled(first_retry, state.failures, redial_spread));
+  // A host that refuses the connection costs nothing, so a seat that was down is soon found again.
+  const Duration gap = std::max(doubled(first_retry, state.failures, redial_spread),
+                                doubled(first_retry / 2, state.wasted_handshakes, max_handshake_gap));
+  state.retry_at = now + jittered(runtime_, gap);
   const auto is_successor = [&](const Connection& one) {
     return one.seat == seat && one.promising_until == never;
   };
@@ -206,6 +210,7 @@ void ConnectionPool::back_off(Seat seat, bool is_alone_at_fault) {
   // After an outage of many seats, gateways must not stay long with those that happened to be back first.
   const Duration avoidance = is_alone_at_fault && state.failures > 0 ? avoidance_max : first_avoidance;
   ++state.failures;
+  state.failed_at = now;
   state.avoid_until = std::max(state.avoid_until, now + jittered(runtime_, avoidance));
 }
 
@@ -226,80 +231,19 @@ void ConnectionPool::dismiss(DoorId id) {
   on_down(id);
 }
 
-void ConnectionPool::rotate() {
-  if (routes_.size() < 2) return;
-  const auto connected_at = [&](const Route& route) { return find(route.door)->dialled; };
-  const Route oldest = std::ranges::min(routes().subspan(1), {}, connected_at);
-  seats_[oldest.seat].avoid_until = std::max(seats_[oldest.seat].avoid_until, runtime_.now() + avoidance_max);
-  hurry();
-}
-
-void ConnectionPool::begin_search() {
-  for (const Connection& one : connections_ | std::views::reverse) {
-    if (!one.state) continue;
-    seats_[one.seat].visited = ++stamps_;
-    seats_[one.seat].discovery.on_visited(one.address, stamps_);
-  }
-}
-
-void ConnectionPool::visit_next() {
-  const auto next = std::ranges::min_element(
-      seats_, {}, [](const SeatState& seat) { return std::pair(seat.visited, seat.rank); });
-  next->visited = ++stamps_;
-  visit_ = Visit{static_cast<Seat>(next - seats_.begin()), stamps_, visit_ ? visit_->door : 0};
-  visit_next_host();
-}
-
-// A host where nothing answers has cost no handshake, so the seat's next one is tried at once.
-void ConnectionPool::visit_next_host() {
-  EndpointDiscovery& discovery = seats_[visit_->seat].discovery;
-  const auto address = discovery.unvisited_since(visit_->stamp);
-  if (!address) return end_visit();
-  discovery.on_visited(*address, ++stamps_);
-  arrange_at_ = {};
-  const auto known = std::ranges::find(connections_, *address, &Connection::address);
-  if (known != connections_.end()) {
-    visit_->door = known->id;
-    return;
-  }
-  if (!has_room(runtime_.now())) make_room_to_visit();
-  visit_->door = connect(visit_->seat, *address);
-  // The visit stands in for the next steps round joining doors.
-  leave_joining_after_ = std::max(leave_joining_after_, runtime_.now() + joining_timeout);
-}
-
-// Never at the cost of the primary, which may only be slow. A dial that awaits its turn is the last to go.
-void ConnectionPool::make_room_to_visit() {
-  const auto worth = [&](const Connection& one) {
-    return std::tuple(!one.state, runtime_.now() < one.awaited_until, !is_visited(one));
-  };
-  const Connection* least = nullptr;
-  for (const Connection& one : connections_ | std::views::reverse) {
-    const bool is_primary = !routes_.empty() && routes_.front().door == one.id;
-    if (!is_primary && (least == nullptr || worth(one) < worth(*least))) least = &one;
-  }
-  if (least != nullptr) drop(least->id);
-}
-
-void ConnectionPool::end_visit() {
-  visit_.reset();
-  arrange_at_ = {};
-}
-
-std::optional<DoorId> ConnectionPool::visited_door() {
-  const Connection* connection = visit_ ? find(visit_->door) : nullptr;
-  return connection != nullptr && connection->serves() ? std::optional(connection->id) : std::nullopt;
-}
-
-void ConnectionPool::favour_visited() {
-  if (!visited_door()) return;
-  favourite_ = visit_->seat;
-  favoured_until_ = runtime_.now() + favour_time;
-  seats_[favourite_].avoid_until = {};
-  scores_.readmit(favourite_);
+void ConnectionPool::hang_up_on_last_seat() {
   for (const Connection& one : std::vector(connections_)) {
-    if (one.seat == favourite_ && one.serves() && !is_visited(one)) drop(one.id);
+    if (seats_[one.seat].rank == seats_.size() - 1) drop(one.id);
   }
+}
+
+void ConnectionPool::exchange() {
+  for (SeatState& seat : seats_) {
+    if (seat.rank == 0) seat.discovery.pass_over_last_host();
+    seat.rank = (seat.rank + seats_.size() - 1) % seats_.size();
+    if (seat.rank == wanted_ - 1) seat.avoid_until = {};
+  }
+  dial_after_ = {};
   sort_routes();
 }
 
@@ -311,31 +255,12 @@ void ConnectionPool::hurry() {
   arrange_at_ = {};
 }
 
-void ConnectionPool::widen() {
-  if (can_widen()) {
-    ++wanted_;
-    budget_.spend();
-    dial_after_ = arrange_at_ = {};
-  }
-  if (wanted_ > usual_) narrow_at_ = runtime_.now() + between(runtime_, calm_time, 2 * calm_time);
-}
-
-void ConnectionPool::narrow(Time now) {
-  wanted_ = usual_;
-  narrow_at_ = never;
-  for (const Route& route : routes_) {
-    if (scores_.ejection(route.seat) == 0 || scores_.term_ends(route.seat) <= now) continue;
-    Time& avoid_until = seats_[route.seat].avoid_until;
-    avoid_until = std::max(avoid_until, scores_.term_ends(route.seat) + avoidance_max);
-  }
-}
-
 void ConnectionPool::poll(WakeTime& wake) {
   const Time now = runtime_.now();
   if (now >= arrange_at_) {
     arrange(now);
     WakeTime next(now);
-    for (const Time time : {dial_after_, leave_joining_after_, narrow_at_}) next.offer(time);
+    for (const Time time : {dial_after_, leave_joining_after_}) next.offer(time);
     for (const SeatState& seat : seats_) {
       for (const Time time : {seat.retry_at, seat.avoid_until}) next.offer(time);
     }
@@ -349,7 +274,6 @@ void ConnectionPool::poll(WakeTime& wake) {
 }
 
 void ConnectionPool::arrange(Time now) {
-  if (now >= narrow_at_) narrow(now);
   for (const Connection& one : std::vector(connections_)) {
     if (now >= one.ends) on_down(one.id);
     if (Connection* kept = find(one.id); kept != nullptr && one.claimed) set_state(*kept, *one.claimed);
@@ -359,7 +283,7 @@ void ConnectionPool::arrange(Time now) {
   if (is_doorless_ != (has_had_door_ && routes_.empty())) {
     is_doorless_ = !is_doorless_;
     for (const Connection& one : std::vector(connections_)) {
-      if (one.key || is_visited(one)) continue;
+      if (one.key) continue;
       seats_[one.seat].discovery.end_sweep();
       drop(one.id);
     }
@@ -368,8 +292,7 @@ void ConnectionPool::arrange(Time now) {
   std::vector<Seat> order(seats_.size());
   std::iota(order.begin(), order.end(), Seat{0});
   std::ranges::sort(order, {}, [&](Seat seat) {
-    const bool is_primary = !routes_.empty() && routes_.front().seat == seat;
-    return std::tuple(!is_primary, std::max(seats_[seat].avoid_until, now), rank_of(seat));
+    return std::pair(std::max(seats_[seat].avoid_until, now), seats_[seat].rank);
   });
   std::vector<Seat> chosen;
   for (const Seat seat : order) {
@@ -380,7 +303,7 @@ void ConnectionPool::arrange(Time now) {
   for (const Connection& one : std::vector(connections_)) {
     const bool is_wanted =
         std::ranges::count(chosen, one.seat) > 0 && find(one.seat, DoorState::open)->id == one.id;
-    if (!is_wanted && !is_visited(one) && one.state && now >= one.lingers_until) drop(one.id);
+    if (!is_wanted && one.state && now >= one.lingers_until) drop(one.id);
   }
 }
 
@@ -406,14 +329,13 @@ bool ConnectionPool::has_room(Time now) const {
   // Faulty seats may accept a connection and never greet, and f of them must not fill every place.
   const auto is_slow_dial = [&](const Connection& one) { return !one.state && now >= one.promising_until; };
   const auto slow_dials = static_cast<std::size_t>(std::ranges::count_if(connections_, is_slow_dial));
-  return connections_.size() < std::min(wanted_ + 1 + slow_dials, 2 * widest_ - 1);
+  return connections_.size() < std::min(wanted_ + 1 + slow_dials, 2 * wanted_ - 1);
 }
 
 // Gives up the worst greeted connection that is not in use, if there is no other way.
 bool ConnectionPool::make_room(std::span<const Seat> better, Time now) {
   if (has_room(now)) return true;
   for (const Connection& one : connections_ | std::views::reverse) {
-    if (is_visited(one)) continue;
     if (!one.serves()) {
       if (!one.state || now < leave_joining_after_) continue;
       leave_joining_after_ = now + jittered(runtime_, joining_timeout);
@@ -430,17 +352,11 @@ bool ConnectionPool::make_room(std::span<const Seat> better, Time now) {
   return false;
 }
 
-DoorId ConnectionPool::connect(Seat seat, const Address& address) {
-  const Time now = runtime_.now();
-  connections_.push_back({links_.dial(address), seat, address, now});
-  connections_.back().promising_until = now + slow_dial;
-  return connections_.back().id;
-}
-
 bool ConnectionPool::dial(Seat seat) {
   while (const auto address = seats_[seat].discovery.next()) {
     if (std::ranges::count(connections_, *address, &Connection::address) > 0) continue;
-    connect(seat, *address);
+    connections_.push_back({links_.dial(*address), seat, *address, runtime_.now()});
+    connections_.back().promising_until = runtime_.now() + slow_dial;
     return true;
   }
   back_off(seat, are_all_open());

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "client/core/dial_budget.hpp"
 #include "client/core/door_scores.hpp"
 #include "client/core/endpoint_discovery.hpp"
 #include "client/core/trust.hpp"
@@ -10,9 +9,9 @@ namespace keelhold {
 // The order in which the owner of `key` prefers the seats. It is a hash, so that gateways spread evenly.
 std::vector<Seat> preferred_seats(const Cluster& cluster, const PublicKey& key);
 
-// One gateway's connections: a door in each of two seats, since every rebuild of a door costs a handshake for
-// each of its connections. On need the pool widens, up to f + 1 seats, of which one is honest. When it is
-// calm again it closes the extras, and those that are ejected first.
+// One gateway's connections: a door in each of f + 1 seats, of which one is honest. The seats stand in a
+// line, at first in the order of preference, and it takes the first that serve. It dials only to replace a
+// door that is lost, leaves or has lied, to go back to a seat that has returned, and for exchange().
 class ConnectionPool {
  public:
   // One more is for changing over. Up to f - 1 dials that are slow to be greeted come on top.
@@ -50,27 +49,14 @@ class ConnectionPool {
   void sort_routes();
   // For a door that is dead or has lied: ejects it, hangs up, and looks elsewhere.
   void dismiss(DoorId id);
-  // Exchanges a warm door for one in another seat, without blame.
-  void rotate();
+  // The first seat goes to the end of the line, without blame. No door can change that order, so every seat's
+  // turn comes, and there every host's.
+  // Its door stays until the next seat's is open, and for as long as it holds a request or is needed.
+  void exchange();
+  // Other seats could keep that door needed, and so the gateway from the seat's other doors, by hanging up.
+  void hang_up_on_last_seat();
   // A request is waiting for another door, so a lost one is replaced soon.
   void hurry();
-
-  // A visit is one door's turn in a search for an honest one. It goes to the seat that was visited longest
-  // ago, and there to the host that was. Nothing that another door does can end it, or change that order.
-  void visit_next();
-  // The doors that it has are the last to be visited.
-  void begin_search();
-  void end_visit();
-  // Once the visited door takes requests.
-  std::optional<DoorId> visited_door();
-  // Makes the visited door the primary, and its seat the best liked for some minutes.
-  void favour_visited();
-
-  bool is_widest() const { return routes_.size() >= widest_; }
-  DialBudget& budget() { return budget_; }
-  bool can_widen() const { return wanted_ < widest_; }
-  // Dials one more seat, unless it has f + 1, and keeps the extras for a while. Ask the budget first.
-  void widen();
 
  private:
   struct Connection {
@@ -94,31 +80,20 @@ class ConnectionPool {
 
   struct SeatState {
     EndpointDiscovery discovery;
-    std::size_t rank = 0;
+    std::size_t rank = 0;  // its place in the line
     u32 failures = 0;
+    u32 wasted_handshakes = 0;  // since a connection last lasted
+    Time failed_at;
     Time retry_at;
     Time avoid_until;  // it is dialled only if too few others can be
-    u64 visited = 0;   // a stamp
-  };
-
-  struct Visit {
-    Seat seat = 0;
-    u64 stamp = 0;
-    DoorId door = 0;
   };
 
   Connection* find(DoorId id);
   const Connection* find(Seat seat, std::optional<DoorState> state) const;
   void set_state(Connection& connection, DoorState state);
-  std::size_t rank_of(Seat seat) const;
-  bool is_visited(const Connection& one) const { return visit_ && visit_->door == one.id; }
-  void visit_next_host();
-  void make_room_to_visit();
   bool has_room(Time now) const;
-  DoorId connect(Seat seat, const Address& address);
   void back_off(Seat seat, bool is_alone_at_fault);
   void drop(DoorId id);
-  void narrow(Time now);
   void arrange(Time now);
   bool cover(Seat seat, std::span<const Seat> better, Time now);
   bool make_room(std::span<const Seat> better, Time now);
@@ -127,23 +102,15 @@ class ConnectionPool {
   Trust& trust_;
   Runtime& runtime_;
   DoorLinks& links_;
-  std::size_t widest_;
-  std::size_t usual_;
   std::size_t wanted_;
-  DialBudget budget_;
   DoorScores scores_;
   std::vector<SeatState> seats_;
   std::vector<Connection> connections_;
   std::vector<Route> routes_;
   std::vector<DoorId> lost_;
   std::optional<DoorId> asked_for_leases_;
-  std::optional<Visit> visit_;
-  u64 stamps_ = 0;
-  Seat favourite_ = 0;
-  Time favoured_until_;
   Time arrange_at_;
   Time dial_after_;
-  Time narrow_at_ = never;
   Time leave_joining_after_;
   bool has_had_door_ = false;
   bool is_doorless_ = false;  // after it has had one

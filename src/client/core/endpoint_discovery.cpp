@@ -35,19 +35,19 @@ std::vector<Address> EndpointDiscovery::plan_sweep() {
   // its share of the gateways, wherever the empty bays are.
   for (std::size_t left = charter_.has_doors() ? hosts.size() : 0; left > 1; --left)
     std::swap(hosts[left - 1], hosts[runtime_.random() % left]);
+  std::erase_if(passed_over_, [&](const Address& host) { return std::ranges::count(hosts, host) == 0; });
+  for (const Address& host : passed_over_) {
+    std::erase(hosts, host);
+    hosts.insert(hosts.begin(), host);
+  }
   return hosts;
 }
 
-std::optional<Address> EndpointDiscovery::unvisited_since(u64 stamp) {
-  const std::vector<Address> hosts = plan_sweep();
-  std::erase_if(visited_, [&](const auto& known) { return std::ranges::count(hosts, known.first) == 0; });
-  std::optional<Address> found;
-  for (auto host = hosts.rbegin(); host != hosts.rend(); ++host) {
-    if (visited_[*host] >= stamp) continue;
-    stamp = visited_[*host];
-    found = *host;
-  }
-  return found;
+void EndpointDiscovery::pass_over_last_host() {
+  if (!last_greeted_) return;
+  std::erase(passed_over_, *last_greeted_);
+  passed_over_.push_back(*last_greeted_);
+  end_sweep();
 }
 
 std::optional<Address> EndpointDiscovery::next() {

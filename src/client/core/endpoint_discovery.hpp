@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "client/core/jitter.hpp"
 #include "protocol/lease.hpp"
 
@@ -22,10 +20,10 @@ class EndpointDiscovery {
   std::optional<Address> next();
   void end_sweep() { sweep_.reset(); }
 
-  // For ConnectionPool::visit_next(), whose `stamp`s rise. Sweeps have no part in this.
-  void on_visited(const Address& address, u64 stamp) { visited_[address] = stamp; }
-  // The host that was visited longest ago, unless every one has been since `stamp`.
-  std::optional<Address> unvisited_since(u64 stamp);
+  void on_greeted(const Address& host) { last_greeted_ = host; }
+  // Sweeps try the host that last greeted after all others, since an honest door may stand beside a hostile
+  // one.
+  void pass_over_last_host();
 
  private:
   std::vector<Address> plan_sweep();
@@ -35,7 +33,8 @@ class EndpointDiscovery {
   std::vector<std::pair<Time, Address>> leased_;  // by expiry
   std::optional<std::vector<Address>> sweep_;     // tried from the back
   std::optional<Address> successor_;
-  std::map<Address, u64> visited_;
+  std::optional<Address> last_greeted_;
+  std::vector<Address> passed_over_;  // the latest last
 };
 
 }  // namespace keelhold

@@ -38,7 +38,6 @@ struct Hedge {
   std::vector<Leg> legs;  // in the order in which they were asked, from the request's own door on
   bool is_copied = false;
   Time last_leg_at;
-  Duration held_back{};   // waiting for the dial budget, which earns a silent door no grace
   Time retry_at = never;  // set once every door has been asked
   u32 retries = 0;
   Time verdict_at = never;  // set by the first answer

@@ -17,14 +17,11 @@ constexpr Duration longest_wait_for_turn = most_in_flight * longest_pause;
 constexpr int retry_gaps_remembered = 4;
 // Queries stand in line by their numbers.
 constexpr u64 first_ordinary_number = u64{1} << 48;
-constexpr u32 failures_to_widen = 4;
 constexpr u32 failures_to_take_turns = 8;
 constexpr u32 tries_out_of_turn = 4;
 constexpr Duration overtaken_retry_gap = 4s;
-// Honest replicas send short pages too.
-constexpr Duration dripping_time_min = 300ms;
-// Parts that come at this pace, about 0.5 Mbit/s, do not make a query overdue. A search's copies would choke
-// such a link.
+// Parts that come at this pace, about 0.5 Mbit/s, do not make a query overdue. More copies would choke such
+// a link.
 constexpr Duration slow_link_per_entry = 8ms;
 constexpr Duration detour_time = 10min;
 
@@ -66,7 +63,7 @@ u64 Queries::ask(Query query) {
   const u64 number = ++last_number_ + (query.is_urgent ? 0 : first_ordinary_number);
   std::visit([&](auto& question) { question.query = number; }, query.question);
   const bool is_long = entries_in(query.question) > 2 * PagePace::min_part;
-  asking_.emplace(number, Asking{.query = std::move(query), .asked = runtime_.now(), .is_long = is_long});
+  asking_.emplace(number, Asking{.query = std::move(query), .is_long = is_long});
   return number;
 }
 
@@ -83,13 +80,12 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
   Asking& asking = found->second;
   const std::optional<Seat> source = source_in(number);
   const bool is_awaited = asking.door == door && asking.source == source;
-  const bool is_visited = pool_.visited_door() == door;
   // A door that was given up on may still be the first with a good answer.
   const Query::Finding finding = asking.query.examine(reply);
   const bool was_stuck = asking.failures >= failures_to_take_turns;
-  if (finding == Query::Finding::answered && asking.visit != 0 && is_visited) {
+  if (finding == Query::Finding::answered && asking.turn != 0 && turns_.door() == door) {
     detour_ = {pool_.seat_of(door), source, runtime_.now() + detour_time};
-    pool_.favour_visited();
+    turns_.promote();
   }
   if (finding == Query::Finding::answered || finding == Query::Finding::in_part) {
     if (asking.is_long) time_part(door, entries_in(reply), asking);
@@ -104,8 +100,11 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
   }
   const bool is_late_copy = asking.is_long && finding == Query::Finding::not_here && entries_in(reply) > 0;
   if (is_awaited && !is_late_copy) on_failed(asking);
-  // A door cannot check a reply. The lie may be its replica's, and a visit must wait for the other sources.
-  if (finding == Query::Finding::lie && !source && !is_visited) pool_.dismiss(door);
+  // A door cannot check a reply. The lie may be its replica's, and it may be the only way to other seats'.
+  if (finding == Query::Finding::lie && is_awaited && !source) {
+    pool_.scores().eject(pool_.seat_of(door), DoorScores::Evidence::clear);
+    pool_.sort_routes();
+  }
 }
 
 void Queries::slow_down(Duration retry_gap) {
@@ -145,11 +144,9 @@ void Queries::on_short_page(DoorId door, bool is_awaited, Asking& asking) {
   if (is_awaited) last_to_fail_ = std::exchange(asking.door, std::nullopt);
   if (is_awaited && asking.source) detour_ = {};
   if (!asking.door) asking.next_try = {};
-  if (pool_.visited_door() == door) asking.visit = 0;
+  if (turns_.door() == door) asking.turn = 0;
   asking.failures = asking.silences = 0;
   asking.first_sent = std::min(asking.first_sent, runtime_.now());
-  const Duration wait = std::max(dripping_time_min, pool_.budget().required_wait(0));
-  if (runtime_.now() - asking.first_sent >= wait) pool_.widen();
 }
 
 void Queries::for_each_tried(const std::function<void(Asking&)>& act) {
@@ -164,14 +161,13 @@ Time Queries::first_sent() {
   return earliest;
 }
 
-void Queries::hand_over(DoorId door, u64 visit, Time sent_by) {
-  visit_ = visit;
+void Queries::hand_over(DoorId door, Time sent_by) {
   Asking* oldest = nullptr;
   for_each_tried([&](Asking& asking) {
     if (oldest == nullptr || asking.first_sent < oldest->first_sent) oldest = &asking;
   });
-  if (oldest == nullptr || oldest->first_sent > sent_by || std::exchange(oldest->visit, visit) == visit)
-    return;
+  if (oldest == nullptr || oldest->first_sent > sent_by || oldest->turn == turns_.number()) return;
+  oldest->turn = turns_.number();
   send(*oldest, door, std::nullopt);
   if (std::holds_alternative<Probe>(oldest->query.question)) return;
   const Seat own = pool_.seat_of(door);
@@ -213,9 +209,6 @@ void Queries::on_failed(Asking& asking) {
   }
   asking.next_try = std::max(asking.next_try, std::min(asking.last_sent + retry_gap_, retry_gap_until_));
   ++asking.failures;
-  // Each of two doors has failed twice. The pauses between tries are the jitter.
-  const bool has_waited = runtime_.now() - asking.asked >= pool_.budget().required_wait(0);
-  if (asking.failures >= failures_to_widen && has_waited && pool_.can_widen()) pool_.widen();
 }
 
 void Queries::retry_at_once() {
@@ -240,9 +233,7 @@ DoorId Queries::door_after(std::optional<DoorId> door) const {
 void Queries::send(Asking& asking) {
   if (pool_.routes().empty()) return;
   if (waits_for_news(asking.query)) return send_waiting(asking);
-  const auto visited = pool_.visited_door();
-  const bool tries_visited = visited && asking.failures > 0 && std::exchange(asking.visit, visit_) != visit_;
-  asking.door = tries_visited ? *visited : door_after(last_to_fail_);
+  asking.door = door_after(last_to_fail_);
   asking.last_sent = runtime_.now();
   asking.first_sent = std::min(asking.first_sent, asking.last_sent);
   asking.part_asked = std::min(asking.part_asked, asking.last_sent);

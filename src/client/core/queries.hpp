@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "client/core/connection_pool.hpp"
+#include "client/core/door_turns.hpp"
 #include "client/core/page_pace.hpp"
 
 namespace keelhold {
@@ -25,8 +25,9 @@ struct Query {
 // Puts each query to one door after another until one answers it well.
 class Queries {
  public:
-  Queries(const Cluster& cluster, Runtime& runtime, ConnectionPool& pool, const SigningKey& key)
-      : cluster_(cluster), runtime_(runtime), pool_(pool), key_(key) {}
+  Queries(const Cluster& cluster, Runtime& runtime, ConnectionPool& pool, DoorTurns& turns,
+          const SigningKey& key)
+      : cluster_(cluster), runtime_(runtime), pool_(pool), turns_(turns), key_(key) {}
 
   u64 ask(Query query);
   void amend(u64 number, Query::Question question);
@@ -38,14 +39,13 @@ class Queries {
 
   // Of the oldest query that is being tried; `never` if there is none.
   Time first_sent();
-  // Gives a visited door the oldest query, if that was first sent by then. The others try it in their turn.
+  // Gives the door whose turn it is the oldest query, if that was first sent by then.
   // The door's own replica may be faulty, so those of f more seats are asked through it as well.
-  void hand_over(DoorId door, u64 visit, Time sent_by);
+  void hand_over(DoorId door, Time sent_by);
 
  private:
   struct Asking {
     Query query;
-    Time asked;
     std::optional<DoorId> door;  // while an answer is due from it
     std::optional<Seat> source;  // of that try, unless it is the door's own replica
     Time next_try;
@@ -55,10 +55,10 @@ class Queries {
     Time last_sent;
     bool is_long = false;     // so it is asked for in parts
     Time part_asked = never;  // first, since the last part came
-    u64 visit = 0;  // the last whose door was given it
+    u64 turn = 0;             // the last whose door was given it
   };
 
-  // Another seat's replica, which answered through a visited door. It is asked there until it fails once.
+  // Another seat's replica, which answered through a door in its turn. It is asked there until it fails once.
   struct Detour {
     Seat of_door = 0;
     std::optional<Seat> source;
@@ -86,6 +86,7 @@ class Queries {
   const Cluster& cluster_;
   Runtime& runtime_;
   ConnectionPool& pool_;
+  DoorTurns& turns_;
   const SigningKey& key_;
   u64 last_number_ = 0;
   std::map<u64, Asking> asking_;
@@ -97,7 +98,6 @@ class Queries {
   Duration retry_gap_{};  // the least between two tries of a query
   Time retry_gap_until_;
   Time next_retry_;  // of a query that has used its tries out of turn
-  u64 visit_ = 0;
   u64 overtaker_ = 0;  // the number of the last query that was tried out of turn
 };
 

@@ -12,6 +12,8 @@ constexpr u32 answers_per_copy = 25;
 constexpr u32 free_hedges_min = 3;
 constexpr Duration canary_timeout_min = 1s;
 constexpr Duration backlog_min = 40ms;
+// A request is overdue after three quarters of this at the least, as the gateway's key has it.
+constexpr Duration max_overdue_after = 1s;
 // An overload has payments refused too, but not for this long after they are overdue.
 constexpr Duration lasting_refusal = 4s;
 
@@ -30,8 +32,10 @@ Router::Router(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKe
       make_canary_(std::move(make_canary)),
       pool_(trust, runtime, links, own_key.public_key()),
       window_(runtime),
-      queries_(trust.cluster(), runtime, pool_, own_key_),
-      search_(runtime, pool_, own_key.public_key()),
+      turns_(runtime, pool_, trust.cluster().seats()),
+      exchange_(runtime, pool_),
+      queries_(trust.cluster(), runtime, pool_, turns_, own_key_),
+      overdue_after_(max_overdue_after - own_key.public_key()[0] * max_overdue_after / 1024),
       hedge_price_(answers_per_copy * std::max<u32>(trust.cluster().f(), 1)),
       free_hedges_(std::max<u32>(trust.cluster().f(), free_hedges_min)) {}
 
@@ -50,7 +54,7 @@ Router::Requests::iterator Router::enqueue(Request request, OnAnswer done) {
   const Digest digest = request_digest(request);
   const std::size_t operations = operation_count(request);
   waiting_.push_back({Submit{std::move(request)}, digest, operations, std::move(done)});
-  waiting_.back().overdue_at = runtime_.now() + search_.patience() +
+  waiting_.back().overdue_at = runtime_.now() + overdue_after_ +
                                time_per_operation * (operations_in_flight_ + operations) +
                                (may_copy(waiting_.back()) ? 0us : large_excuse());
   waiting_.back().overdue_at =
@@ -120,6 +124,7 @@ std::string_view Router::trouble() const {
 
 void Router::on_door_message(DoorId door, FromDoor message) {
   if (!std::holds_alternative<Greeting>(message) && !pool_.is_greeted(door)) return;
+  exchange_.on_heard();
   std::visit(Overloaded{
                  [&](const Greeting& greeting) { pool_.on_greeting(door, greeting); },
                  [&](Answer& answer) { on_answer(door, std::move(answer)); },
@@ -174,7 +179,7 @@ void Router::on_answer(DoorId door, Answer answer) {
 void Router::on_told_wait(DoorId door, Duration wait) {
   if (Hedge::Leg* leg = hedge_ ? hedge_->leg_at(door) : nullptr)
     leg->may_be_busy = leg->may_be_busy && !is_much_quicker(wait, leg->asked - hedge_->request_sent);
-  if (pool_.visited_door() == door) visited_wait_.wait = wait;
+  if (turns_.door() == door) told_wait_.wait = wait;
 }
 
 void Router::measure(const PendingRequest& request, DoorId door) {
@@ -182,7 +187,6 @@ void Router::measure(const PendingRequest& request, DoorId door) {
   const bool is_own_door = request.route && request.route->door == door;
   const Duration took = now - (is_own_door ? request.last_sent : request.first_sent.value_or(now));
   if (!may_copy(request)) last_large_answer_ = took;
-  pool_.budget().on_wait(now - request.first_sent.value_or(now) - request.allowance, pool_.is_widest());
   operation_window_.on_answer(request.operations, has_queued(request), now);
   if (!is_own_door) return;
   quickest_answer_ = std::min(quickest_answer_, took);
@@ -196,8 +200,6 @@ void Router::measure(const PendingRequest& request, DoorId door) {
   last_measured_ = now;
   pool_.scores().on_answer(request.route->seat, std::max(took - request.allowance, quickest_answer_),
                            timeout);
-  pool_.budget().on_answer(std::max(took - request.allowance, quickest_answer_));
-  widen_if_slowing();
 }
 
 void Router::finish(Requests::iterator request, const Answer& answer) {
@@ -208,6 +210,7 @@ void Router::finish(Requests::iterator request, const Answer& answer) {
   if (finished.route) operations_in_flight_ -= finished.operations;
   if (finished.refused_by.any()) --refused_payments_;
   key_refused_by_.reset();
+  exchange_.on_answer();
   if (has_passed) {
     passing_.reset();
   } else {
@@ -215,7 +218,7 @@ void Router::finish(Requests::iterator request, const Answer& answer) {
     last_refusal_.reset();
   }
   for (Trial* trial : {&trial_, &read_trial_}) {
-    if (trial->visit == search_.visit() && trial->request == finished.digest) on_trial_answer(*trial);
+    if (trial->turn == turns_.number() && trial->request == finished.digest) on_trial_answer(*trial);
   }
   finished.done(answer);
 }
@@ -263,9 +266,8 @@ Time Router::poll() {
     send_waiting();
     start_hedge_if_late(wake);
     extend_hedge(wake);
-    widen_if_stuck(wake);
     queries_.poll(wake);
-    search(wake);
+    tend_overdue(wake);
   } while (pool_.has_work());
   if (canary_) wake.offer(canary_->deadline);
   if (hedge_) wake.offer(hedge_->verdict_at);

@@ -4,7 +4,8 @@
 #include <list>
 #include <unordered_map>
 
-#include "client/core/door_search.hpp"
+#include "client/core/door_exchange.hpp"
+#include "client/core/door_turns.hpp"
 #include "client/core/hedge.hpp"
 #include "client/core/operation_window.hpp"
 #include "client/core/queries.hpp"
@@ -31,7 +32,8 @@ struct RouterCounts {
 // than once on the way, and the answer may be to any of those executions.
 //
 // It takes no door's word about anything. A door loses its place when another seat does the same job better:
-// in a hedge, if it is late, or with canaries, if it is only slow. Behind those stands the DoorSearch.
+// in a hedge, if it is late, or with canaries, if it is only slow. Behind those stand DoorTurns and
+// DoorExchange.
 class Router final : public DoorLogic {
  public:
   using OnAnswer = std::function<void(const Answer& answer)>;
@@ -88,7 +90,7 @@ class Router final : public DoorLogic {
     OnAnswer done;
     std::function<bool()> gives_up;
     Time overdue_at;             // never changes
-    u64 visit = 0;               // the last whose door was given it
+    u64 turn = 0;                // the last whose door was given it
     std::optional<Route> route;  // while in flight
     DoorId former_door = 0;      // which may still have it
     bool is_stopgap = false;     // it went to an ejected door, for want of a better one
@@ -98,21 +100,20 @@ class Router final : public DoorLogic {
     Time last_sent;
     Duration allowance{};  // what it may take beyond a small request, for itself and those ahead of it
     u32 moves = 0;         // away from doors that lost a hedge
-    std::optional<double> dial_jitter;  // drawn once it is stuck
   };
   using Requests = std::list<PendingRequest>;
 
-  // The request that a visited door was given first.
+  // The request that a door was given first in its turn.
   struct Trial {
-    u64 visit = 0;
+    u64 turn = 0;
     Digest request{};
     Time sent;
     std::optional<Time> answered_at;
   };
 
-  // How long requests wait at the visited door, by its own word.
+  // How long requests wait at the door whose turn it is, by its own word.
   struct ToldWait {
-    u64 visit = 0;
+    u64 turn = 0;
     Time asked;
     std::optional<Duration> wait;
   };
@@ -157,13 +158,10 @@ class Router final : public DoorLogic {
   void end_hedge();
 
   Duration leg_gap() const;
-  Time out_of_doors_at(const PendingRequest& request, WakeTime& wake) const;
-  void widen_if_stuck(WakeTime& wake);
-  void widen_if_slowing();
 
   Duration large_excuse() const;
-  void search(WakeTime& wake);
-  bool is_worth_a_copy(const PendingRequest& request, DoorId visited);
+  void tend_overdue(WakeTime& wake);
+  bool is_worth_a_copy(const PendingRequest& request, DoorId door);
   void hand_over(PendingRequest& request, DoorId door);
   void try_oldest_read(DoorId door, WakeTime& wake);
   void on_trial_answer(Trial& trial);
@@ -175,12 +173,14 @@ class Router final : public DoorLogic {
   ConnectionPool pool_;
   SendWindow window_;
   OperationWindow operation_window_;
+  DoorTurns turns_;
+  DoorExchange exchange_;
   Queries queries_;
-  DoorSearch search_;
+  Duration overdue_after_;
   Trial trial_;
   Trial read_trial_;  // beside a payment that doors refuse
-  ToldWait visited_wait_;
-  Time dropped_overdue_at_ = never;  // passes to the next request, so giving up does not put off the search
+  ToldWait told_wait_;
+  Time dropped_overdue_at_ = never;  // passes to the next request, so giving up does not put off the turns
   Requests waiting_;
   Requests in_flight_;  // in the order in which they were sent
   std::size_t operations_in_flight_ = 0;
@@ -188,7 +188,6 @@ class Router final : public DoorLogic {
   std::size_t refused_payments_ = 0;  // that are still unanswered
   std::optional<Requests::iterator> passing_;
   std::optional<Canary> canary_;
-  u32 comparisons_ = 0;         // canaries, and hedges that had a loser
   std::optional<Hedge> hedge_;  // one at a time
   u32 hedge_price_;             // in timely answers
   u32 free_hedges_;             // enough for f colluders, one after another
@@ -196,8 +195,6 @@ class Router final : public DoorLogic {
   Time last_needless_hedge_;
   SlowSpell slow_spell_;
   Time last_measured_;
-  Time next_widening_;
-  Time extras_paid_until_;
   Time answer_asked_at_;
   Duration quickest_answer_ = 5s;
   Duration last_large_answer_{};

@@ -1,7 +1,6 @@
 // Router: canaries, which compare a door in reserve with the one in use.
 
 #include "client/core/router.hpp"
-#include "client/core/router_rules.hpp"
 
 namespace keelhold {
 namespace {
@@ -29,13 +28,10 @@ void Router::end_canary(Duration took) {
   if (pool_.routes().empty()) return;
   pool_.scores().on_canary_answer(seat, took, pool_.routes().front().seat);
   pool_.sort_routes();
-  if (++comparisons_ % comparisons_per_rotation == 0) pool_.rotate();
 }
 
 void Router::give_up_on_canary() {
-  const Route route = std::exchange(canary_, {})->route;
-  if (pool_.is_awaited(route.door)) return eject(route.seat, Evidence::clear);
-  pool_.dismiss(route.door);
+  eject(std::exchange(canary_, {})->route.seat, Evidence::clear);
 }
 
 }  // namespace keelhold

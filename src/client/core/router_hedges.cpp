@@ -1,5 +1,4 @@
-// Router: hedges, which try a late request at other seats' doors, and dial further seats if those do not
-// help.
+// Router: hedges, which try a late request at other seats' doors.
 
 #include "client/core/router.hpp"
 #include "client/core/router_rules.hpp"
@@ -15,9 +14,6 @@ constexpr Duration large_excuse_max = 1s;
 constexpr Duration large_timeout_max = 5s;
 constexpr Duration first_retry = 600ms;
 constexpr Duration retry_max = 4s;
-// Keeping the extra doors through a slowdown costs one dial in this time. In an outage they are free.
-constexpr Duration extras_period = 5s;
-constexpr Duration outage_min = 2s;
 
 }  // namespace
 
@@ -109,7 +105,7 @@ void Router::on_hedge_answer(DoorId door, const Digest& request) {
   }
   if (hedge_->verdict_at != never) return;
   // The longer a stall was, the longer an honest door may need for its backlog.
-  const Duration waited = std::max(now - hedge_->started - hedge_->held_back, hedge_timeout());
+  const Duration waited = std::max(now - hedge_->started, hedge_timeout());
   hedge_->verdict_at = now + std::min(waited / 2, hedge_timeout_max);
   const bool follows_copy = hedge_->is_copied && now < hedge_->last_leg_at + hedge_timeout();
   if (request != hedge_->request || !follows_copy || !make_canary_) return;
@@ -135,11 +131,10 @@ void Router::end_hedge() {
     return queries_.slow_down(slow_spell_.timeout(runtime_.now()));
   }
   slow_spell_.end();
-  // A copy rescued the request from a silent door, so the hedge was no waste.
+  // A copy rescued the request from a silent door, so the hedge was no waste. The next door may collude, and
+  // must not get the price of an overdraft again.
   if (unanswered == requests_.end() && !hedge.legs.front().has_answered)
-    hedge_debt_ -= std::min(hedge_debt_, hedge_price_);
-  if (winner - hedge.legs.begin() >= 2 && !hedge.legs[0].has_answered && !hedge.legs[1].has_answered)
-    pool_.budget().refund();
+    hedge_debt_ = std::clamp(hedge_debt_, hedge_price_, free_hedges_ * hedge_price_) - hedge_price_;
   for (const Hedge::Leg& loser : std::span(hedge.legs.begin(), winner)) {
     if (!loser.has_answered) ++counts_.doors_blamed;
     eject(loser.route.seat, loser.has_answered ? Evidence::ambiguous : Evidence::clear);
@@ -148,64 +143,6 @@ void Router::end_hedge() {
     }
     take_back_all(loser.route.door);
   }
-  if (++comparisons_ % comparisons_per_rotation == 0) pool_.rotate();
-  // The silent door is no reserve any more.
-  if (!hedge.legs.front().has_answered && pool_.budget().has_prompt_dials()) pool_.widen();
-}
-
-// Further seats
-
-// From when no open door is likely to help the request. The last gets half a gap, so that a dial fits in the
-// rest.
-Time Router::out_of_doors_at(const PendingRequest& request, WakeTime& wake) const {
-  const auto routes = pool_.routes();
-  if (routes.empty()) return never;
-  const bool is_resent = !request.route || request.last_sent != request.first_sent;
-  if (is_resent && pool_.scores().ejection(routes.front().seat) > 0) return {};
-  // Doors can keep a hedge from ever going round.
-  const Time latest = *request.first_sent + request.allowance + 2 * hedge_timeout_max;
-  if (may_copy(request) && runtime_.now() >= latest) return latest;
-  wake.offer(latest);
-  if (!hedge_ || hedge_->verdict_at != never || hedge_->legs.size() < routes.size()) return never;
-  return hedge_->last_leg_at + leg_gap() / 2;
-}
-
-void Router::widen_if_stuck(WakeTime& wake) {
-  if (trust_.cluster().f() < 2) return;
-  PendingRequest* oldest = in_flight_.empty() ? nullptr : &in_flight_.front();
-  if (!waiting_.empty() && waiting_.front().first_sent &&
-      (oldest == nullptr || waiting_.front().first_sent < oldest->first_sent)) {
-    oldest = &waiting_.front();
-  }
-  const Time stuck_at = oldest != nullptr ? out_of_doors_at(*oldest, wake) : never;
-  if (stuck_at == never) return;
-  if (!oldest->dial_jitter) oldest->dial_jitter = static_cast<double>(runtime_.random() % 1024) / 1024;
-  const Time now = runtime_.now();
-  const Time since = *oldest->first_sent + oldest->allowance;
-  const Time due =
-      std::max({stuck_at, since + pool_.budget().required_wait(*oldest->dial_jitter), next_widening_});
-  if (now < due) return wake.offer(due);
-  if (pool_.can_widen()) {
-    if (hedge_ && hedge_->legs.size() > 1)
-      hedge_->held_back = std::max(hedge_->held_back, now - hedge_->last_leg_at);
-    next_widening_ = now + leg_gap() / 2;
-    extras_paid_until_ = now + extras_period;
-  } else {
-    next_widening_ = now + extras_period / 2;
-    if (now >= extras_paid_until_ && now - since < outage_min) {
-      pool_.budget().spend();
-      extras_paid_until_ = now + extras_period;
-    }
-  }
-  pool_.widen();
-  wake.offer(next_widening_);
-}
-
-// Two colluders can stretch the timeout by slowing down together, and only other seats can show that.
-void Router::widen_if_slowing() {
-  const Duration bar = std::max(2 * DoorScores::timeout_min, 12 * pool_.budget().usual_latency());
-  if (!pool_.can_widen() || pool_.timeout() < bar) return;
-  while (pool_.can_widen() && pool_.budget().has_prompt_dials()) pool_.widen();
 }
 
 }  // namespace keelhold

@@ -9,8 +9,6 @@ namespace keelhold {
 inline constexpr Duration time_per_operation = 40us;
 // Every score may date from one bad spell long ago.
 inline constexpr Duration hedge_timeout_max = 250ms;
-// If all of a gateway's doors are equally slow, only a new one can show it.
-inline constexpr u32 comparisons_per_rotation = 32;
 
 // In an overload all doors have long queues, and a request that stood in two would be executed twice. A door
 // that lies about its wait only keeps a copy from itself, which it could have dropped anyway.

@@ -92,7 +92,7 @@ TEST_F(OneGateway, AFileGetsPastDoorsInMoreThanFSeatsThatForwardOnlyCanaries) {
     Manners& manners = service.manners[seat];
     manners.misread = [&manners](ToDoor& message) { manners.withholds = is_file(message); };
   }
-  EXPECT_EQ(pay_all(std::vector<Payment>(20, {0, 1, 1}), 2s).back().status, PayStatus::decided);
+  EXPECT_EQ(pay_all(std::vector<Payment>(20, {0, 1, 1}), 1min).back().status, PayStatus::decided);
 }
 
 // Nobody is hostile, but it looks the same: a busy door serves small requests first.

@@ -33,11 +33,6 @@ class QuietGateways : public testing::Test {
     std::cout << fmt::format("{} hedges, {} handshakes\n", hedges, service.connections);
   }
 
-  void expect_little_extra_work() const {
-    EXPECT_LE(hedges, payments / 20);
-    EXPECT_LE(service.connections, 2 * gateway_count);
-  }
-
   FakeService service{7, gateway_count};
   Trust trust{service.cluster()};
   std::list<TestGateway> gateways;
@@ -47,13 +42,15 @@ class QuietGateways : public testing::Test {
 
 TEST_F(QuietGateways, ControlNeitherHedgeNorDialAtNearSeats) {
   pay_with_answers_after(5ms);
-  expect_little_extra_work();
+  EXPECT_EQ(service.connections, 3 * gateway_count);
+  EXPECT_LE(hedges, payments / 20);
 }
 
 TEST_F(QuietGateways, NorAtDistantSeats) {
   pay_with_answers_after(300ms);
+  EXPECT_EQ(service.connections, 3 * gateway_count);
   const KnownBug known("S511");
-  expect_little_extra_work();
+  EXPECT_LE(hedges, payments / 20);
 }
 
 }  // namespace

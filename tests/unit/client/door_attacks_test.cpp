@@ -212,7 +212,7 @@ std::vector<Attack> attacks() {
          fleet.service.scheduler.run_for(25s);
        },
        500ms},
-      {"withhold_in_one_seat_more", [](Fleet& fleet) { fleet.corrupt(withhold, 1); }, 2s, 2s},
+      {"withhold_in_one_seat_more", [](Fleet& fleet) { fleet.corrupt(withhold, 1); }, 1min, 1min},
       // Nobody is hostile in the rest.
       {"leader_lost_every_two_seconds",
        [](Fleet& fleet) {
@@ -259,31 +259,22 @@ std::string name_of_run(const testing::TestParamInfo<DoorAttacks::ParamType>& ru
 INSTANTIATE_TEST_SUITE_P(Each, DoorAttacks,
                          testing::Combine(testing::ValuesIn(attacks()), testing::Values(4, 7, 13)), name_of_run);
 
-TEST(ThirteenSeats, ACalmGatewayKeepsTwoConnectionsAlsoThroughRebuilds) {
+TEST(ThirteenSeats, AGatewayKeepsFiveConnectionsAlsoThroughRebuilds) {
   Fleet fleet(13);
-  EXPECT_EQ(fleet.open_connections(), 2 * gateway_count);
-  EXPECT_LE(fleet.measure().handshakes, 2 * gateway_count * 11 / 10);
+  EXPECT_EQ(fleet.open_connections(), 5 * gateway_count);
+  EXPECT_LE(fleet.measure().handshakes, 5 * gateway_count * 11 / 10);
   fleet.service.scheduler.run_for(3s);
-  EXPECT_EQ(fleet.open_connections(), 2 * gateway_count);
-  EXPECT_LE(fleet.most_connections_of_one(), 3U) << "one more while it changes over";
+  EXPECT_EQ(fleet.open_connections(), 5 * gateway_count);
+  EXPECT_LE(fleet.most_connections_of_one(), 6U) << "one more while it changes over";
 }
 
-TEST(ThirteenSeats, ExtraConnectionsAreClosedWhenItIsCalmAgain) {
-  Fleet fleet(13);
-  fleet.stall(0s, 1s);
-  fleet.service.scheduler.run_for(1s);
-  EXPECT_GT(fleet.open_connections(), 2 * gateway_count);
-  fleet.service.scheduler.run_for(15s);
-  EXPECT_EQ(fleet.open_connections(), 2 * gateway_count);
-}
-
-TEST(ThirteenSeats, RecurringStallsCostAGatewayThreeDials) {
+TEST(ThirteenSeats, RecurringStallsCostNoDial) {
   Fleet fleet(13);
   fleet.service.connections = 0;
   for (Duration at = 0s; at < 50s; at += 2s) fleet.stall(at, 200ms);
   fleet.service.scheduler.run_for(50s);
-  EXPECT_LE(fleet.service.connections, 3 * gateway_count * 11 / 10);
-  EXPECT_LE(fleet.open_connections(), 2 * gateway_count * 11 / 10);
+  EXPECT_EQ(fleet.service.connections, 0U);
+  EXPECT_EQ(fleet.open_connections(), 5 * gateway_count);
 }
 
 TEST(ThirteenSeats, ALongSlowdownOfEveryDoorCausesNoChurn) {
@@ -291,9 +282,8 @@ TEST(ThirteenSeats, ALongSlowdownOfEveryDoorCausesNoChurn) {
   fleet.service.connections = 0;
   for (Manners& manners : fleet.service.manners) manners.delay = 450ms;
   fleet.service.scheduler.run_for(60s);
-  std::cout << fmt::format("{} handshakes, {} open\n", fleet.service.connections, fleet.open_connections());
-  EXPECT_LE(fleet.service.connections, 8 * gateway_count);
-  EXPECT_LE(fleet.open_connections(), 2 * gateway_count * 12 / 10);
+  EXPECT_EQ(fleet.service.connections, 0U);
+  EXPECT_EQ(fleet.open_connections(), 5 * gateway_count);
 }
 
 }  // namespace

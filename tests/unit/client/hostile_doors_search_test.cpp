@@ -153,8 +153,9 @@ class World {
 };
 
 // The bound for one request. A look-up and a statement take two in turn, but get no more time here.
-Duration bound(std::size_t visits) {
-  return 3s + static_cast<int>(visits + 1) * DoorSearch::gap_max;
+// `doors` are those that may stand before the honest one, of which the first f cost no exchange.
+Duration bound(std::size_t doors, std::size_t f) {
+  return 3s + static_cast<int>(f + 1) * DoorTurns::max_gap + static_cast<int>(doors - f) * 1min;
 }
 
 void search(Seat seats, u64 first_seed, u64 seeds) {
@@ -166,7 +167,7 @@ void search(Seat seats, u64 first_seed, u64 seeds) {
     const bool beside = kind == 3;
     World world(seats, seed);
     world.corrupt(hostile, beside);
-    const Duration limit = bound(beside ? 2 * seats : hostile);
+    const Duration limit = bound(beside ? 2 * seats : hostile, f);
     const Duration wait = world.longest_wait(limit);
     EXPECT_LE(wait / 1ms, limit / 1ms) << "seed " << seed;
     longest[kind] = std::max(longest[kind], wait);

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "client/core/dial_budget.hpp"
 #include "client/core/door_scores.hpp"
 #include "fakes/fake_runtime.hpp"
 
@@ -23,12 +22,6 @@ class SlowDials : public testing::Test {
 
 TEST_F(SlowDials, BuyASilentDoorNoTime) {
   EXPECT_EQ(scores.timeout(routes), 45ms);
-}
-
-TEST_F(SlowDials, DoNotPutOffTheDialThatGetsPastTwoSilentDoors) {
-  DialBudget budget(runtime, 1);
-  budget.on_answer(500ms);
-  EXPECT_EQ(budget.required_wait(0), 160ms);
 }
 
 using Challenges = SlowDials;
