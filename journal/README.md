@@ -171,6 +171,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Idempotency keys in the journal](keys-in-the-journal.md)
 - [The live state is its own snapshot](ledger-pages.md)
 - [A lost answer does not make payments wait for history](lost-answers.md)
+- [No dials for lateness: a gateway keeps f+1 doors open](no-dials-for-lateness.md)
 - [Old idempotency keys need no import](old-keys.md)
 - [One door, or f+1 at once?](one-door-or-several.md)
 - [One gateway for HTTP, the command line and the load generator](one-gateway-for-all.md)
