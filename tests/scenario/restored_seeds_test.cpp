@@ -10,7 +10,7 @@ namespace {
 
 TEST(SoakRestoredSeeds, AnAlarmNamesRecoverWhenOnlyOneSeatIsInTheLatestEpoch) {
   const RunResult result = run_restores(1781, Verbosity::quiet);
-  const KnownBug known("R1231");
+  const KnownBug known("R1231", KnownBug::Saying{"no alarm names a step"});
   EXPECT_EQ(result.failure, std::nullopt);
 }
 

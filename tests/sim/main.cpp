@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "sim/campaign.hpp"
+#include "sim/outages.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -26,6 +27,7 @@ int tell(u64 seed, const RunResult& result) {
 
 int run_many(Campaign campaign) {
   CampaignResult result = run_campaign(campaign);
+  const u64 first_seed = campaign.first_seed;
   const u64 asked = result.seeds;
   const bool needs_coverage = asked >= seeds_for_coverage && !campaign.only_moving && !campaign.only_clocks &&
                               !campaign.only_drills && !campaign.only_wardens && !campaign.only_sieges &&
@@ -55,6 +57,12 @@ int run_many(Campaign campaign) {
   if (!result.failures.empty()) {
     fmt::print("replay the first failure with: keelhold-sim {}--seed {}\n",
                campaign.run == run_restores ? "--restores " : "", result.failures.begin()->first);
+    return 1;
+  }
+  // Seeds that were skipped count too, so that the share means the same with any filter.
+  const u64 most_stalls = 1 + (campaign.last_seed - first_seed + 1) * max_percent_of_known_stalls / 100;
+  if (result.counts[known_stall_event] > most_stalls) {
+    fmt::print("failed: more than {} of these seeds were excused as G880\n", most_stalls);
     return 1;
   }
   for (const std::string_view what : missing())

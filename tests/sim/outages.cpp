@@ -96,7 +96,7 @@ bool Outages::end_known_stall() {
       world_.seats, [&](const auto& seat) { return world_.is_faulty(seat->seat()) || is_struck(seat); });
   if (std::ranges::none_of(world_.seats, is_struck) || std::cmp_less_equal(out, stage_.cluster().f()))
     return false;
-  stage_.count("KNOWN BUG G880: runs that stayed stopped until the operators' word");
+  stage_.count(known_stall_event);
   for (const auto& seat : world_.seats) {
     if (!is_struck(seat) || disks_.is_rolled_back(seat->seat())) continue;
     const auto names_the_step = [](const Alarm& alarm) {

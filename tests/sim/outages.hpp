@@ -12,6 +12,12 @@ inline constexpr std::array outage_events{"replica hosts lost", "vault hosts los
                                           "long absences of vaults", "bad sectors"};
 inline constexpr std::array rare_outage_events{"slow disks", "slow hosts"};
 
+// Runs that meet the open bug G880 count as expected failures, but only up to one, plus this share of the
+// seeds. More would be a new stall that looks like it.
+inline constexpr u64 max_percent_of_known_stalls = 1;
+inline constexpr const char* known_stall_event =
+    "KNOWN BUG G880: runs that stayed stopped until the operators' word";
+
 // Faults that last for whole periods, or that the end of the storm does not undo: hosts that never return,
 // vaults that stay away, starts that take long, and sectors that can never be read.
 class Outages {

@@ -12,6 +12,16 @@ TEST(KnownBugs, AMarkedTestThatPassesFails) {
   EXPECT_NONFATAL_FAILURE({ const KnownBug known("an example"); }, "remove the mark");
 }
 
+TEST(KnownBugs, AMarkWithATextAcceptsOnlyFailuresThatHaveIt) {
+  EXPECT_NONFATAL_FAILURE(
+      {
+        const KnownBug known("an example", KnownBug::Saying{"a stall"});
+        ADD_FAILURE() << "a stall, as expected";
+        ADD_FAILURE() << "a lost transfer";
+      },
+      "a lost transfer");
+}
+
 TEST(KnownBugs, AMarkThatDoesNotApplyHidesNothing) {
   EXPECT_NONFATAL_FAILURE(
       {
