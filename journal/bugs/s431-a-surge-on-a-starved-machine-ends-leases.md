@@ -1,5 +1,8 @@
 # S431: After a surge on a starved machine, leases end
 
+**Fixed,** but for [short periods](r1440-an-overload-outlasts-a-short-slack.md). [A successor in an overload](../a-successor-in-an-overload.md) has the causes that were found later, and the changes.
+The tests are `BusyMachines.SoItIsUnderALoadThatOutrunsIt`, `SharedOverloads.*` and `ReadyDeadlines.*`. The run at the end of this page was not repeated. What follows is from before the fix.
+
 **How it showed.** Four seats carried 30,000 requests a second, with a surge to 150,000 for 10 s, on a rebuild period of 40 s. The load average was 100 to 180 on 32 cores.
 A statement that was due 30 s after the surge waited 19.3 s. Thirteen successors were given up because they never got ready, and in every seat a replica was restarted on its old disk when its lease ended.
 The cluster was whole 127 s after the surge, when the load had ended. All 5.7 million rows were answered, and rightly.

@@ -5,6 +5,9 @@
 namespace keelhold {
 namespace {
 
+// A new process is linked to all its peers within this time.
+constexpr Duration time_to_meet_peers = 1s;
+
 std::optional<EarlierJournal> journal_of(const Executor* state) {
   if (state == nullptr) return std::nullopt;
   EarlierJournal own{state->chain().header.journal_size, state->chain().header.journal_root};
@@ -29,14 +32,37 @@ Time CheckpointFetcher::poll(std::optional<Height> executed, bool needs_state, c
   KEELHOLD_ASSERT(executed || needs_state);
   if (installing_) return never;
   if (transfer_ && executed && (!needs_state || transfer_->target().height <= *executed)) transfer_.reset();
-  if (needs_state && (!transfer_ || transfer_->is_stalled())) choose_checkpoint(executed);
+  if (needs_state && (!transfer_ || transfer_->is_stalled() || has_chosen_too_soon()))
+    choose_checkpoint(executed);
   drop_unwanted_file();
   if (!transfer_) return never;
   if (!is_retrying() && process_.now() < progress_at_ + slowest_answer) worked_at_ = process_.now();
-  if (!writing_) write_next_piece();
+  if (!writing_) write_next_pieces();
   if (!transfer_->is_complete()) return transfer_->poll();
   if (!writing_) install(state);
   return never;
+}
+
+bool CheckpointFetcher::is_worth_a_jump(Height executed) {
+  pace_.on_height(executed, process_.now());
+  const std::optional<Height> reach = pace_.reach_during_a_fetch(executed);
+  if (is_jumping_ && is_fetching() && transfer_->is_stalled()) {
+    // Replaying may be the only way on, so it is not interrupted again.
+    pace_ = {};
+    return is_jumping_ = false;
+  }
+  is_jumping_ = (is_jumping_ && transfer_) || (reach && is_offered_above(*reach));
+  return is_jumping_;
+}
+
+bool CheckpointFetcher::is_offered_above(Height height) const {
+  const std::vector<CheckpointName> names = peers_.checkpoints(process_.verifier, process_.now(), {});
+  return !names.empty() && names.front().height > height;
+}
+
+// The first f + 1 seats to be heard may have only an old checkpoint in common.
+bool CheckpointFetcher::has_chosen_too_soon() const {
+  return process_.now() < began_at_ + time_to_meet_peers && is_offered_above(transfer_->target().height);
 }
 
 // A replica that executes its way to the target writes a file of the same name. That waits for a sync, so
@@ -47,14 +73,15 @@ void CheckpointFetcher::drop_unwanted_file() {
   partial_.reset();
 }
 
-void CheckpointFetcher::write_next_piece() {
+void CheckpointFetcher::write_next_pieces() {
   const CheckpointName& target = transfer_->target();
   if (!partial_) partial_ = {target, checkpoints_.expect(target.height)};
-  const Snapshot* pages = transfer_->pages_of(partial_->pieces);
-  if (pages == nullptr) return;
-  ++partial_->pieces;
+  std::vector<Snapshot> pieces;
+  while (pieces.size() < Checkpoints::max_pieces_per_job && transfer_->pages_of(partial_->pieces) != nullptr)
+    pieces.push_back(*transfer_->pages_of(partial_->pieces++));
+  if (pieces.empty()) return;
   writing_ = true;
-  checkpoints_.append(partial_->file, *pages, [this] { writing_ = false; });
+  checkpoints_.append(partial_->file, std::move(pieces), [this] { writing_ = false; });
 }
 
 void CheckpointFetcher::install(const Executor* state) {
@@ -66,6 +93,8 @@ void CheckpointFetcher::install(const Executor* state) {
                          KEELHOLD_ASSERT(installing_ && transfer_);
                          installing_ = false;
                          transfer_.reset();
+                         const Time now = process_.now();
+                         pace_.on_fetch_ended(checkpoint.height(), now - began_at_, now);
                          on_installed_(std::move(checkpoint));
                        });
 }
@@ -83,8 +112,8 @@ void CheckpointFetcher::choose_checkpoint(std::optional<Height> executed) {
   std::size_t choice = 0;
   if (transfer_ && transfer_->has_met_damage()) damaged_.insert(transfer_->target());
   std::erase_if(damaged_, [&](const CheckpointName& name) { return std::ranges::count(names, name) == 0; });
-  if (!transfer_) progress_at_ = process_.now();
-  if (transfer_ && transfer_->looks_hopeless()) {
+  if (!transfer_) began_at_ = progress_at_ = process_.now();
+  if (transfer_ && transfer_->is_stalled() && transfer_->looks_hopeless()) {
     const auto tried = std::ranges::find(names, transfer_->target());
     if (tried != names.end()) choice = static_cast<std::size_t>(tried - names.begin() + 1) % names.size();
   }

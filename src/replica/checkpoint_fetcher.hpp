@@ -4,6 +4,7 @@
 #include <set>
 
 #include "execution/executor.hpp"
+#include "replica/replay_pace.hpp"
 #include "storage/checkpoints.hpp"
 #include "sync/state_transfer.hpp"
 
@@ -37,6 +38,9 @@ class CheckpointFetcher {
   // `executed` is nothing for a replica without a state, which always needs one. No checkpoint is installed
   // that contradicts the journal of `state`.
   Time poll(std::optional<Height> executed, bool needs_state, const Executor* state = nullptr);
+  // Whether replaying from `executed` to the newest checkpoint on offer would take longer than fetching it.
+  // Once that is so, it stays so until the transfer ends or stalls. It is never so before a first transfer.
+  bool is_worth_a_jump(Height executed);
 
  private:
   struct PartialFile {
@@ -48,9 +52,11 @@ class CheckpointFetcher {
   bool is_fetching() const { return transfer_ && !installing_; }
   // Taking damaged checkpoints in turn is no progress.
   bool is_retrying() const { return transfer_ && damaged_.contains(transfer_->target()); }
+  bool is_offered_above(Height height) const;
+  bool has_chosen_too_soon() const;
   void choose_checkpoint(std::optional<Height> executed);
   void drop_unwanted_file();
-  void write_next_piece();
+  void write_next_pieces();
   void install(const Executor* state);
 
   const Process& process_;
@@ -58,6 +64,9 @@ class CheckpointFetcher {
   Checkpoints& checkpoints_;
   OnInstalled on_installed_;
   CheckpointName once_held_;
+  ReplayPace pace_;
+  bool is_jumping_ = false;
+  Time began_at_;  // the transfer
   Time worked_at_;
   Time progress_at_;                  // when the transfer began, or a piece last came
   std::set<CheckpointName> damaged_;  // of those on offer

@@ -9,6 +9,9 @@ namespace {
 
 // A replica that is catching up takes a breath this often, to hear its peers and answer them.
 constexpr u64 blocks_per_poll = 16;
+// Voters execute smaller blocks without a job. A replica that is behind must too: on a busy host each job
+// waits for a CPU, and a run of such blocks for each wait is fewer than the voters get through.
+constexpr u64 min_operations_to_run_ahead = 8;
 
 }  // namespace
 
@@ -36,6 +39,7 @@ void CommitPipeline::resume_from(StateMachine checkpoint) {
 
 void CommitPipeline::jump_to(StateMachine checkpoint) {
   KEELHOLD_ASSERT(!state_ || checkpoint.height() > state_->height());
+  is_paused_ = false;
   set_state(std::move(checkpoint));
   announce_state();
 }
@@ -157,8 +161,10 @@ bool CommitPipeline::is_held_up() const {
 }
 
 bool CommitPipeline::start_next_block() {
+  if (is_paused_) return false;
   const Block* decided = catch_up_.decided(state_->height() + 1);
-  if (decided != nullptr && peers_.executed() > decided->height + attests_within_blocks) {
+  if (decided != nullptr && peers_.executed() > decided->height + attests_within_blocks &&
+      last_block_operations_ >= min_operations_to_run_ahead) {
     state_->execute_ahead([this](Height height) { return catch_up_.decided(height); },
                           [this](const Tip& tip) { return find_batch(tip); });
   }
@@ -170,6 +176,8 @@ bool CommitPipeline::start_next_block() {
   KEELHOLD_ASSERT(decided->height == state_->height() + 1);
   auto batches = gather(*decided);
   if (!batches) return false;
+  last_block_operations_ = 0;
+  for (const SharedBatch& batch : *batches) last_block_operations_ += batch->operations();
   tracer_.on_executing(process_.now());
   state_->start(*decided, std::move(*batches));
   return true;

@@ -74,6 +74,9 @@ class CommitPipeline {
   // Goes on from a fetched checkpoint, which is ahead of the state.
   void jump_to(StateMachine checkpoint);
 
+  // No block is started meanwhile, which leaves the CPU to the fetch of a checkpoint. jump_to() ends it.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+
   void on_batch(const Lease& writer, const OrderingMessage& batch);
   void on_equivocation(const Equivocation& proof);
 
@@ -122,6 +125,8 @@ class CommitPipeline {
   Epochs epochs_{process_, effects_};
   std::vector<Attestation> unsent_attestations_;
   Time send_attestations_at_ = never;
+  bool is_paused_ = false;
+  u64 last_block_operations_ = 0;
   Time executed_at_;
   Time worked_at_;
   Time gathered_at_;

@@ -270,7 +270,8 @@ void Joining::tell_witnesses_of_state() {
       log_.last_mark());
 }
 
-// Blocks are cheaper than a checkpoint, so a replica that has state turns to this only when they do not come.
+// Blocks are usually cheaper than a checkpoint, so a replica that has state turns to this when they do not
+// come. A successor, whose predecessor's lease is running out, also does when they would take longer.
 Time Joining::transfer_state() {
   fetcher_.vouch_for(witnesses_.copy().basis().checkpoint);
   if (!state()) return fetcher_.poll(std::nullopt, true);
@@ -278,8 +279,11 @@ Time Joining::transfer_state() {
   const Duration stuck_for = std::holds_alternative<Restoring>(stage_)
                                  ? process_.now() - pipeline_.advanced_at()
                                  : catch_up_.stuck_for();
-  const bool needs_state =
-      catch_up_.is_turned_away() || stuck_for > least_wait_before_transfer + 10 * process_.gauge.delay();
+  const bool is_successor = state()->chain().terms.roster[process_.seat()] < process_.identity.incarnation();
+  const bool jumps = is_successor && fetcher_.is_worth_a_jump(state()->height());
+  pipeline_.set_paused(jumps);
+  const bool needs_state = jumps || catch_up_.is_turned_away() ||
+                           stuck_for > least_wait_before_transfer + 10 * process_.gauge.delay();
   return fetcher_.poll(state()->height(), needs_state, state());
 }
 

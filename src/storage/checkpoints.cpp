@@ -98,19 +98,25 @@ void Checkpoints::save(Height height, Snapshot pages, LogMark logged) {
 Time Checkpoints::poll(LogMark synced) {
   if (writing_ || frozen_.empty() || frozen_.front().logged > synced) return never;
   if (!is_congested() && runtime_.now() < next_piece_at_) return next_piece_at_;
-  next_piece_at_ = runtime_.now() + frozen_.front().piece_gap;
-  write_piece();
+  const Time now = runtime_.now();
+  Frozen& frozen = frozen_.front();
+  const Duration late = std::exchange(frozen.has_begun, true) ? now - std::min(next_piece_at_, now) : 0s;
+  next_piece_at_ = now + frozen.piece_gap;
+  const auto overdue = static_cast<std::size_t>(late / std::max(frozen.piece_gap, large_state_piece_gap));
+  write_pieces(std::min(1 + overdue, max_pieces_per_job));
   return never;
 }
 
-void Checkpoints::write_piece() {
+void Checkpoints::write_pieces(std::size_t count) {
   writing_ = true;
   runtime_.run(
       Queue::bulk_write,
-      [frozen = frozen_.front()]() -> Expected<std::optional<CheckpointFile>> {
-        KEELHOLD_TRY(frozen.writer->append(frozen.pages->take_piece()));
-        if (!frozen.pages->is_done()) return std::nullopt;
-        return frozen.writer->finish();
+      [frozen = frozen_.front(), count]() -> Expected<std::optional<CheckpointFile>> {
+        for (std::size_t piece = 0; piece < count; ++piece) {
+          KEELHOLD_TRY(frozen.writer->append(frozen.pages->take_piece()));
+          if (frozen.pages->is_done()) return frozen.writer->finish();
+        }
+        return std::nullopt;
       },
       [this](Expected<std::optional<CheckpointFile>> file) {
         if (!file) return runtime_.halt({"cannot write a checkpoint: " + file.error().message});
@@ -121,9 +127,13 @@ void Checkpoints::write_piece() {
       });
 }
 
-void Checkpoints::append(Incoming file, Snapshot piece, std::function<void()> done) {
+void Checkpoints::append(Incoming file, std::vector<Snapshot> pieces, std::function<void()> done) {
   runtime_.run(
-      Queue::bulk_write, [file = std::move(file), piece = std::move(piece)] { return file->append(piece); },
+      Queue::bulk_write,
+      [file = std::move(file), pieces = std::move(pieces)]() -> Expected<> {
+        for (const Snapshot& piece : pieces) KEELHOLD_TRY(file->append(piece));
+        return {};
+      },
       [this, done = std::move(done)](const Expected<>& written) {
         if (!written) return runtime_.halt({"cannot install a checkpoint: " + written.error().message});
         done();

@@ -16,6 +16,10 @@ namespace keelhold {
 // witness as any, and its other pieces may be the only ones left.
 class Checkpoints {
  public:
+  // On a busy host each job waits for a CPU, so one job writes all the pieces that are due, up to this many.
+  // Other writes wait behind it.
+  static constexpr std::size_t max_pieces_per_job = 16;
+
   Checkpoints(const Cluster& cluster, Runtime& runtime, Files& files)
       : cluster_(cluster), runtime_(runtime), files_(files) {}
 
@@ -32,7 +36,7 @@ class Checkpoints {
   // one's `done` has been called. Then it is either installed or abandoned.
   using Incoming = std::shared_ptr<CheckpointFile::Writer>;
   Incoming expect(Height height) { return std::make_shared<CheckpointFile::Writer>(files_, height); }
-  void append(Incoming file, Snapshot piece, std::function<void()> done);
+  void append(Incoming file, std::vector<Snapshot> pieces, std::function<void()> done);
   // `pages` are those of all its pieces. `done` gets their state once they are on disk. If their journal
   // contradicts the replica's `own`, the ledger has forked: it leaves a notice in their place, and halts.
   void install(Incoming file, Snapshot pages, std::optional<EarlierJournal> own,
@@ -64,10 +68,11 @@ class Checkpoints {
     std::shared_ptr<PieceCutter> pages;
     LogMark logged = 0;
     Duration piece_gap{};
+    bool has_begun = false;
   };
 
   std::size_t usual_pieces() const;
-  void write_piece();
+  void write_pieces(std::size_t count);
   void add(CheckpointFile file);
   bool is_bad(Height height) const;
   void remove(Height height, std::shared_ptr<const CheckpointFile> file);

@@ -8,13 +8,12 @@ namespace {
 
 constexpr Duration test_read_beat = 1s;
 constexpr Duration test_read_patience = 2s;
-// For a handover to make up for a lost replica, before that is resumed as well.
+// For a handover to commit. A lost replica is resumed after this, and a drain ends this long before a lease.
 constexpr Duration handover_patience = 2s;
 // After a restart of the whole cluster every seat wants a rebuild. They go this far apart.
 constexpr Duration restart_stagger = 2s;
 // For the agent of a seat's first replica, which may be started a little after the warden.
 constexpr Duration first_host_patience = 15s;
-constexpr Duration least_ready_limit = 15s;
 // For a successor to find its predecessor's segments elsewhere.
 constexpr Duration segments_patience = 5s;
 // For any new block, before an abandoned successor is resumed.
@@ -264,7 +263,8 @@ std::optional<std::string> ReplicaKeeper::fault_of(const Disk& incumbent) const 
 Duration ReplicaKeeper::patience_for_handover() const {
   if (!watch_.others_can_commit()) return 0s;
   const std::optional<Rebuild>& rebuild = state_.rebuild;
-  return rebuild && rebuild->killed_first_at ? ready_limit(*rebuild) : handover_patience;
+  return rebuild && rebuild->killed_first_at ? ReadyDeadline::timeout(schedule_, rebuild->failures)
+                                             : handover_patience;
 }
 
 void ReplicaKeeper::resume(Disk& disk) {
@@ -319,6 +319,7 @@ void ReplicaKeeper::start_successor(Rebuild& rebuild) {
   rebuild.last_start = runtime_.now();
   must_reach_.reset();
   offer_read_.reset();
+  ready_deadline_ = {};
   state_.last_host = place->host;
   Disk& disk = state_.replicas.emplace_back(ReplicaDisk{{*rebuild.successor, *place}}).disk;
   pool_.start(disk, rebuild.last_variant);
@@ -341,9 +342,16 @@ void ReplicaKeeper::tend_successor(Rebuild& rebuild, ReplicaDisk& successor) {
       (report->disk.lacks_witnesses || lacks_two_witnesses(*report, {WitnessReach::unreached})))
     return abandon(rebuild, successor, "too few of its witnesses answer it");
   if (!must_reach_ && watch_.header()) must_reach_ = watch_.header()->height;
+  if (report != nullptr && watch_.header())
+    ready_deadline_.on_report(*report, watch_.header()->height, runtime_.now());
   if (!is_ready(report)) {
-    const Time since = std::max({rebuild.last_start, opened_, rebuild.drain_ends.value_or(Time{})});
-    if (runtime_.now() > since + ready_limit(rebuild) + pool_.time_for_state(successor.disk)) {
+    const Time since = std::max(rebuild.last_start, opened_);
+    const Duration time_for_state = pool_.time_for_state(successor.disk);
+    const Duration timeout = ReadyDeadline::timeout(schedule_, rebuild.failures) + time_for_state;
+    // The timeout starts again with the drain, but not on top of what gains have bought.
+    const Time restarted = std::min(rebuild.drain_ends.value_or(since), since + timeout);
+    if (runtime_.now() > std::max(restarted + timeout,
+                                  ready_deadline_.at(since, time_for_state, schedule_, rebuild.failures))) {
       // The header may be from the lost side of a fork, which only a new block can show.
       if (report != nullptr && report->phase == ReplicaPhase::ready) watch_.read_ledger();
       abandon(rebuild, successor, "it never got ready");
@@ -417,7 +425,11 @@ bool ReplicaKeeper::has_drained(Rebuild& rebuild) {
   const ReplicaDisk* incumbent = state_.replica(state_.seated);
   if (incumbent == nullptr || fault_of(incumbent->disk) || pool_.replica_report(incumbent->disk) == nullptr)
     return true;
-  if (!rebuild.drain_ends) rebuild.drain_ends = runtime_.now() + schedule_.drain();
+  if (!rebuild.drain_ends) {
+    // The end of its lease would cut off its clients just the same, and take the seat's vote too.
+    const Time last_moment = incumbent->disk.grant->lease.terms.expires - handover_patience;
+    rebuild.drain_ends = std::clamp(last_moment, runtime_.now(), runtime_.now() + schedule_.drain());
+  }
   return runtime_.now() >= *rebuild.drain_ends;
 }
 
@@ -603,11 +615,6 @@ std::optional<Place> ReplicaKeeper::fresh_place() const {
     if (!hidden) hidden = place;
   }
   return hidden;
-}
-
-// It grows, so that a fetch which is merely slow gets through in the end.
-Duration ReplicaKeeper::ready_limit(const Rebuild& rebuild) const {
-  return std::max(least_ready_limit, schedule_.slack() / 4) * (1 << std::min(rebuild.failures, 4U));
 }
 
 Time ReplicaKeeper::next_turn(const Disk& incumbent) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "warden/ready_deadline.hpp"
 #include "warden/vault_keeper.hpp"
 
 namespace keelhold {
@@ -65,7 +66,6 @@ class ReplicaKeeper : Keeper {
   ReplicaDisk* heir_of(const ReplicaDisk& passed);
 
   std::optional<Place> fresh_place() const;
-  Duration ready_limit(const Rebuild& rebuild) const;
   Time next_turn(const Disk& incumbent) const;
   std::string rebuild_step(const Rebuild& rebuild) const;
 
@@ -77,6 +77,7 @@ class ReplicaKeeper : Keeper {
   Time awaits_seats_since_ = never;   // in any process since the seat last voted
   std::optional<Height> must_reach_;  // attested when the successor was started, or first after that
   std::optional<u64> offer_read_;     // of the ledger, asked for when the successor was ready
+  ReadyDeadline ready_deadline_;
 
   // How far the incumbent has come, while that is short of the attested header.
   struct Lag {

@@ -81,7 +81,6 @@ TEST_F(BusyMachines, SoItIsUnderALoadThatOutrunsIt) {
   begin_with_period(40s);
   const bool has_lease_ended = lease_ends_beside_reads_every(10ms);
   EXPECT_TRUE(settles());
-  const KnownBug known("S431");
   EXPECT_FALSE(has_lease_ended);
 }
 

@@ -77,6 +77,21 @@ TEST_F(IncomingCheckpoints, StartAgainInANewFileWhenTheSourcesHaveMovedOn) {
       std::ranges::equal(*disk.peek(partial_name(Height{16})), whole.first(offered->offset_of(pieces - 1))));
 }
 
+TEST_F(IncomingCheckpoints, TurnAtOnceToANewerOneThatTheLastPeersToBeMetOffer) {
+  offer(Height{8});
+  settle(100ms);
+  offer(Height{16});
+  settle(700ms);
+  EXPECT_EQ(disk.names(), std::vector{partial_name(Height{16})});
+}
+
+TEST_F(IncomingCheckpoints, AreWrittenManyPiecesAtATimeWhenEachJobWaitsForACpu) {
+  runtime.options().shortest_job = runtime.options().longest_job = 20ms;
+  offer(Height{8});
+  ASSERT_TRUE(fetches_half());
+  EXPECT_GE(disk.peek(partial_name(Height{8}))->size(), offered->offset_of(pieces / 10));
+}
+
 TEST_F(IncomingCheckpoints, LeaveNoFileWhenTheBlocksComeAfterAll) {
   executed = Height{1};
   offer(Height{8});
@@ -85,6 +100,31 @@ TEST_F(IncomingCheckpoints, LeaveNoFileWhenTheBlocksComeAfterAll) {
   settle(1s);
   EXPECT_FALSE(fetcher.is_busy());
   EXPECT_TRUE(disk.names().empty());
+}
+
+struct OwnCheckpoints : testing::Test, fakes::FakeProcess {
+  // Of 64 pieces, which are due 20 ms apart.
+  Duration time_to_write(Duration job) {
+    runtime.options().shortest_job = runtime.options().longest_job = job;
+    runtime.drive([&] { return checkpoints.poll(0); });
+    const Snapshot pages(64 * piece_bytes / limits::page_bytes,
+                         std::make_shared<const Bytes>(limits::page_bytes, u8{0}));
+    const Time began = scheduler.now();
+    checkpoints.save(Height{8}, pages, 0);
+    EXPECT_TRUE(scheduler.run_until([&] { return !checkpoints.names().empty(); }, 1min));
+    return scheduler.now() - began;
+  }
+
+  fakes::MemoryFiles disk;
+  Checkpoints checkpoints{cluster, runtime, disk};
+};
+
+TEST_F(OwnCheckpoints, AreSpreadOverTime) {
+  EXPECT_GT(time_to_write(1ms), 1200ms);
+}
+
+TEST_F(OwnCheckpoints, AreNotMuchLaterWhenEachJobWaitsForACpu) {
+  EXPECT_LT(time_to_write(100ms), 2s);
 }
 
 struct OldCheckpoints : testing::Test, fakes::FakeProcess {
