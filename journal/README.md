@@ -136,6 +136,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Which thread does what](threads.md)
 
 ## Rebuilds
+- [A successor in an overload](a-successor-in-an-overload.md)
 - [A successor that was seated unheard](a-successor-seated-unheard.md)
 - [Keeping the proof of a fork](keeping-the-proof-of-a-fork.md)
 - [Checkpoints that cost little, for 2 million accounts and for 100 million](large-state.md)

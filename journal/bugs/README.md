@@ -406,6 +406,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R1202: The guide says that a payee can rely on a hold](r1202-the-guide-overstates-a-hold.md)
 - [R1203: `audit --store` on an old backup accuses a sound journal](r1203-an-old-backup-accuses-the-journal.md)
 - [R1323: A key that expires cannot be used, and an idle upload is not repeated](r1323-s3-keys-that-expire-and-idle-uploads.md)
+- [R1440: Under a short period, an overload that all seats share ends leases](r1440-an-overload-outlasts-a-short-slack.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
