@@ -56,6 +56,8 @@ This machine is quicker than the study's, and 7164d066 did not collapse in run A
 About 150 of the dials are the seats' and the attackers' own. At 20,000 no span of 5 s had a p99 over 1 s, but there was a bad moment 15 s after the trigger, which was not traced.
 Beside the flood these 12 cores are too few for either. The dials there include the rebuilds' and the attackers', and were not told apart.
 
+`Storms.*` simulates the loop: 100 gateways at two thirds of capacity, where a handshake costs six requests. When two seats fall silent, 7164d066's gateways make 535 dials, and 2,770 payments wait 15 s later. Now there is no dial, and no backlog.
+
 ## The backstop
 With hostile doors in more than f seats, all of a gateway's doors can be hostile, and that looks exactly like a slow cluster.
 

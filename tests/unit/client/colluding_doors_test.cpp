@@ -95,6 +95,15 @@ TEST_F(OneGateway, AFileGetsPastDoorsInMoreThanFSeatsThatForwardOnlyCanaries) {
   EXPECT_EQ(pay_all(std::vector<Payment>(20, {0, 1, 1}), 1min).back().status, PayStatus::decided);
 }
 
+// So no hedge shows which door is honest.
+TEST_F(TwoColluders, AFileGetsPastThemThoughEveryCanaryIsLost) {
+  for (int payments = 0; payments < 4; ++payments) pay();
+  for (Manners& manners : service.manners)
+    manners.misread = [&manners](ToDoor& message) { manners.withholds = !is_file(message); };
+  for (const Seat seat : colluders()) service.manners[seat] = {.withholds = true, .tamper = plead_overload};
+  EXPECT_EQ(pay_all(std::vector<Payment>(20, {0, 1, 1}), 5s).back().status, PayStatus::decided);
+}
+
 // Nobody is hostile, but it looks the same: a busy door serves small requests first.
 TEST_F(OneGateway, FilesThatQueueAtEveryDoorAreRarelySentTwice) {
   for (Manners& manners : service.manners)

@@ -82,6 +82,23 @@ TEST_P(ReplacingDoors, ACommandGetsPastTwoFurtherSeatsInSeconds) {
   EXPECT_LT(time_to_pay() / 1ms, 8000);
 }
 
+// The lie may be its replica's.
+TEST_P(ReplacingDoors, AFalseReplyToAQueryCostsNoDial) {
+  int lies = 0;
+  service.manners[first_seat()].tamper = [&](FromDoor& message) {
+    if (auto* page = std::get_if<Entries>(&message)) {
+      ++std::get<EntryView>(page->entries.front().entry).head.amount;
+      ++lies;
+    }
+    return true;
+  };
+  service.connections = 0;
+  EXPECT_TRUE(read(0, 2));
+  run_for(5s);
+  EXPECT_GT(lies, 0);
+  EXPECT_EQ(service.connections, 0U);
+}
+
 TEST_P(ReplacingDoors, HandshakesThatLeadToNothingGetRare) {
   const Seat seats = service.cluster().seats();
   for (Seat seat = 0; seat < seats; ++seat) hang_up_after(seat, 20ms);
