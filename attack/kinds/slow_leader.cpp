@@ -1,13 +1,14 @@
 // As leader, proposes everything as late as it can without being replaced. It knows the bound, since it
 // measures the same network as its judges, and gives way a little whenever one complains. On top of that it
-// spends its grace as fast as it earns it. In any role it answers pings late and claims a slow disk, to
+// runs up debt as fast as it repays it. In any role it answers pings late and claims a slow disk, to
 // stretch the bound, and it votes only when that keeps it in office.
 //
 // Or it is late only for the lanes of f seats, always, and by the whole bound.
 
 #include "attack/ambition.hpp"
 #include "attack/kinds.hpp"
-#include "consensus/leader_monitor.hpp"
+#include "consensus/clock_slots.hpp"
+#include "consensus/leader_debts.hpp"
 
 namespace keelhold::attack {
 namespace {
@@ -15,9 +16,8 @@ namespace {
 // Of the bound, in percent.
 constexpr int first_share = 90;
 constexpr int share_setback = 10;
-// It is this much later still, at intervals that earn back twice as much.
+// It is this much later still, as often as it can repay that. Longer stalls cost more for each ms.
 constexpr Duration overrun = 10ms;
-constexpr Duration overrun_period = 2 * overrun * LeaderMonitor::time_to_earn_grace;
 
 constexpr Duration echo_delay = 400ms;
 constexpr Duration claimed_sync_time = 10s;
@@ -57,7 +57,8 @@ class SlowLeader : public Attack {
   void hold_proposal(std::span<const PeerId> to, const PeerMessage& proposal) {
     const Time now = foothold_.now();
     const Time since = std::min(std::exchange(owed_since_, never), now);
-    const Duration extra = std::max(overrun - now.time_since_epoch() % overrun_period, Duration{});
+    const Duration into_period = now.time_since_epoch() % LeaderDebts::time_to_repay(overrun);
+    const Duration extra = std::max(overrun - into_period, Duration{});
     foothold_.count("held back a proposal");
     foothold_.later(
         std::max(since + within_bound() + extra - now, Duration{}),

@@ -6,7 +6,8 @@ and 6,800 statements and resends, of 3.7 million rows, still waited 47 s after t
 **Found by** `test_an_overload_beyond_the_peak_of_four_cores_clears_by_itself`. It counts as an expected failure only if statements and resends are all that is left waiting.
 A wrong answer, a crash, an unanswered payment, too many sends or too low a rate fails it. How many are left depends on the machine, so it may also pass.
 
-`BusyMachines.NorDoLongWaitsThatAllSeatsShare` shows the change of leader every time, in the simulator: each replica in turn waits 90 ms for a processor. With waits of 5 ms the leader stays.
+`BusyMachines.NorDoLongWaitsThatAllSeatsShare` showed the change of leader every time, in the simulator: each replica in turn waits 90 ms for a processor.
+[Leaders' debts](../one-debt-for-each-leader.md) fixed that. The real overload has not been run with them, and all that follows is from before.
 
 **Cause.** Most suspicions were for a late proposal; why those were late was not traced. The statements waited because [look-ups collapsed](s881-look-ups-collapse-after-an-overload.md), which is fixed. They now clear, but at only about 350 a second.
 

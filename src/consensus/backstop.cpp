@@ -84,8 +84,6 @@ Time Backstop::poll(Ordering& ordering, Height peers_executed) {
       count_waits(elapsed);
     }
   }
-  // The delay is measured to the nearest seats, and faulty ones among those need not vote.
-  ordering.set_decision_doublings(doublings_);
   const bool is_used_up = charges_[views.leader()] >= allowance();
   if (!keeps_up || !is_used_up || !has_waited(patience()) || views.has_complained()) return look_at_;
   ordering.suspect_leader(suspicion::Reason::late_execution);

@@ -23,7 +23,12 @@ class DelayGauge {
   // Long slots shorten the delay that called for them. So once it has been long, it stays so for a while.
   Duration delay() const { return long_for_beats_ > 0 ? std::max(delay_, long_delay_) : delay_; }
 
+  // What stalls and losses have added to the average sample, in about the last half minute. It is ranked in
+  // the same way.
+  Duration jitter() const { return jitter_; }
+
  private:
+  static constexpr int samples_in_jitter = 512;
   static constexpr std::size_t samples_kept = 16;
   static constexpr Duration unmeasured = 50ms;
   // A longer sample says that somebody was paused, not that the network is slow.
@@ -38,8 +43,10 @@ class DelayGauge {
   Duration long_delay_;
   std::vector<std::deque<Duration>> samples_;
   std::vector<Duration> estimates_;
-  std::vector<u64> unanswered_;  // pings since the last sample, once there is one
+  std::vector<u64> unanswered_;     // pings since the last sample, once there is one
+  std::vector<Duration> excesses_;  // by seat: the recent ones added up, each less than the next
   Duration delay_{};
+  Duration jitter_{};
   u32 long_for_beats_ = 0;
 };
 

@@ -1,7 +1,5 @@
 #include "consensus/leader_monitor.hpp"
 
-#include <ranges>
-
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -17,19 +15,8 @@ constexpr int delays_in_new_view_timeout = 3;
 constexpr std::size_t certificates_timed = 64;
 // An honest leader proposes once it has executed one more block, and may be one behind this replica.
 constexpr u64 blocks_per_pause = 2;
-
-// How far `tips` takes the lanes in which `owed` goes beyond `proposed`. Zero if it falls short in any of
-// them.
-u64 reach_of(const Tips& tips, const Tips& owed, const Tips& proposed) {
-  u64 reach = 0;
-  for (const Tip& due : owed) {
-    if (due.id() <= tip_in(proposed, due.lane).id()) continue;
-    const Tip tip = tip_in(tips, due.lane);
-    if (tip.id() < due.id()) return 0;
-    reach += 1 + tip.number;
-  }
-  return reach;
-}
+// An overdue leader is charged this often. A poll that is later still shows that this process did not run.
+constexpr Duration charge_gap = 2ms;
 
 }  // namespace
 
@@ -37,40 +24,17 @@ Duration LeaderMonitor::doubled(Duration base) const {
   return std::min(base * (1 << failed_views_), std::max(base, timeout_max));
 }
 
-// The leader usually gets the same summaries at the same time, and has proposed by then.
-Duration LeaderMonitor::forwarding_wait() const {
-  return context_.slots().length() + context_.gauge.delay();
+// A reminder's way to the leader, the gap that it keeps between blocks, and the proposal's way back. The
+// leader may be a little further off than the quorum is.
+Duration LeaderMonitor::turnaround() const {
+  const Duration delay = context_.gauge.delay();
+  return delay * 9 / 8 + std::max<Duration>(context_.slots().length(), 2 * delay / limits::pipeline_depth) + slack;
 }
 
-// After the forwarded certificate: a round trip, and the gap that the leader keeps between blocks, which is
-// at most a short slot. On slow disks, the leader's pipeline may open a sync later than this replica's.
+// This counts from when summaries leave for the leader. They leave for followers up to a slot later. On slow
+// disks, the leader's pipeline may open a sync later than this replica's.
 Duration LeaderMonitor::bound() const {
-  const Duration turnaround = context_.gauge.delay() + ClockSlots(context_.cluster).length() + slack;
-  return doubled(std::max(forwarding_wait() + turnaround, disk_delay()));
-}
-
-void LeaderMonitor::go_on_from(const LeaderMonitor& earlier) {
-  graced_ = earlier.graced_;
-  grace_used_ = earlier.grace_used_;
-  grace_reckoned_at_ = earlier.grace_reckoned_at_;
-  former_leaders_ = earlier.former_leaders_;
-  notice_leader();
-}
-
-// A seat has fresh grace only if f others have led since it last did. So faulty seats gain none by passing
-// the lead among themselves.
-void LeaderMonitor::notice_leader() {
-  const Seat leader = views_.leader();
-  if (leader == graced_) return;
-  former_leaders_.push_front({std::exchange(graced_, leader), grace_used_, grace_reckoned_at_});
-  grace_used_ = {};
-  if (const auto found = std::ranges::find(former_leaders_, leader, &FormerLeader::seat);
-      found != former_leaders_.end()) {
-    grace_used_ = found->grace_used;
-    grace_reckoned_at_ = found->grace_reckoned_at;
-    former_leaders_.erase(found);
-  }
-  if (former_leaders_.size() >= context_.cluster.f()) former_leaders_.pop_back();
+  return context_.slots().length() + doubled(std::max(turnaround(), disk_delay()));
 }
 
 Time LeaderMonitor::Awaited::update(Height wanted, Height reached, Time now) {
@@ -99,51 +63,72 @@ void LeaderMonitor::notice_view() {
   paused_until_executed_ = {};
   paused_at_.reset();
   decision_ = {};
-  notice_leader();
 }
 
 Time LeaderMonitor::poll(bool expects_blocks) {
-  notice_view();
   const Time now = context_.now();
+  // First, for the time until whatever has just come.
+  skip_own_pause();
+  charge_overdue_time();
+  polled_at_ = now;
+  debts_.update(now, views_.leader(), context_.gauge.jitter());
   own_syncs_.update(context_.effects, now);
+  notice_view();
+
   Time wake = never;
-  Time deadline = never;
-  suspicion::Reason reason = suspicion::Reason::late_proposal;
-  if (!views_.in_view()) {
-    reason = suspicion::Reason::late_new_view;
-    const Duration timeout =
-        new_view_timeout_min + delays_in_new_view_timeout * std::max(context_.gauge.delay(), disk_delay());
-    deadline = view_seen_at_ + (views_.is_leader_absent() ? Duration{} : doubled(timeout));
-    // The leader may be waiting for a quorum of view changes that does without that lease.
-    if (!views_.is_leader_absent() && summaries_.is_any_ending(2 * lease_margin)) deadline += silence + beat;
+  if (views_.in_view()) {
+    wake = watch_view(expects_blocks);
   } else {
-    if (paused_at_) {
-      const Duration paused_for = now - *std::exchange(paused_at_, std::nullopt);
-      for (Owed& owed : owed_) owed.since += paused_for;
-      grace_reckoned_at_ += paused_for;
-    }
-    // A leader does not time its own proposals: a faulty seat can show it a summary, and take that back.
-    if (expects_blocks && views_.leader() != context_.seat()) {
-      // First, for the time until a proposal that has just come.
-      add_grace(proposal_deadline());
-      const Tips proposed = agreement_.proposed_tips();
-      wake = notice_certificates(proposed);
-      wait_for_own_syncs();
-      if (is_behind_ || is_pipeline_full()) {
-        paused_at_ = now;
-      } else {
-        wake = std::min(wake, forward_oldest(proposed));
-        deadline = add_grace(proposal_deadline());
-      }
-    }
-    if (const Time due = decision_deadline(expects_blocks); due < deadline) {
-      deadline = due;
-      reason = suspicion::Reason::undecided_block;
-    }
+    deadline_ = {new_view_deadline(), suspicion::Reason::late_new_view};
+    if (views_.is_leader_absent()) views_.suspect_leader(deadline_.reason);
   }
-  if (deadline > now) return std::min(wake, deadline);
-  views_.suspect_leader(reason);
-  return wake;
+  if (deadline_.time <= now && !views_.has_complained() && debts_.has_spent_allowance()) {
+    views_.suspect_leader(deadline_.reason);
+    debts_.on_complaint();
+  }
+  // One complaint is all that a view gets, so nothing is charged after it.
+  if (views_.has_complained()) deadline_ = {};
+  poll_due_ = deadline_.time <= now ? now + charge_gap : deadline_.time;
+  return std::min(wake, poll_due_);
+}
+
+// What the leader sent meanwhile may still be waiting to be read.
+void LeaderMonitor::skip_own_pause() {
+  if (context_.now() - charge_gap <= poll_due_) return;
+  const Duration pause = context_.now() - poll_due_;
+  for (Owed& owed : owed_) owed.since += pause;
+  for (Time* time : {&view_seen_at_, &decision_.since, &deadline_.time, &polled_at_}) *time += pause;
+  if (paused_at_) *paused_at_ += pause;
+}
+
+void LeaderMonitor::charge_overdue_time() {
+  const Time now = context_.now();
+  const Time since = std::max(deadline_.time, polled_at_);
+  if (since < now) debts_.charge(now - deadline_.time, now - since);
+}
+
+// Sets the deadline, and returns when to look again for other reasons.
+Time LeaderMonitor::watch_view(bool expects_blocks) {
+  const Time now = context_.now();
+  if (paused_at_) {
+    const Duration paused_for = now - *std::exchange(paused_at_, std::nullopt);
+    for (Owed& owed : owed_) owed.since += paused_for;
+  }
+  deadline_ = {decision_deadline(expects_blocks), suspicion::Reason::undecided_block};
+  // A leader does not time its own proposals: a faulty seat can show it a summary, and take that back.
+  if (!expects_blocks || views_.leader() == context_.seat()) return never;
+  const Time wake = notice_certificates(agreement_.proposed_tips());
+  wait_for_own_syncs();
+  if (is_behind_ || is_pipeline_full()) {
+    paused_at_ = now;
+    return wake;
+  }
+  const Time remind_at = remind_leader();
+  if (!owed_.empty() && owed_.front().forwarded) {
+    const Time due = owed_.front().since + bound() - context_.slots().length();
+    if (due < deadline_.time) deadline_ = {due, suspicion::Reason::late_proposal};
+  }
+  return std::min(wake, remind_at);
 }
 
 Time LeaderMonitor::notice_certificates(const Tips& proposed) {
@@ -155,28 +140,12 @@ Time LeaderMonitor::notice_certificates(const Tips& proposed) {
   table_version_seen_ = summaries_.version();
   table_seen_at_ = now;
 
-  Summaries certificate = summaries_.all();
-  Tips tips = certified_tips(context_.cluster, certificate);
+  Tips tips = certified_tips(context_.cluster, summaries_.all());
   const LogMark last = context_.effects.last_mark();
-  const LogMark syncing = context_.effects.is_synced(last) ? 0 : last;
   Tips known = proposed;
   if (!owed_.empty()) raise_tips(known, owed_.back().tips);
-  if (const Time since = owed_since(tips, known); since != never)
-    owed_.push_back({std::move(tips), std::move(certificate), since, syncing});
+  if (advances(tips, known)) owed_.push_back({std::move(tips), now, context_.effects.is_synced(last) ? 0 : last});
   return never;
-}
-
-// Summaries reach a follower up to a slot later than the leader, so the clock starts with this replica's own,
-// and at most that long ago. This shortens only the wait before the certificate is forwarded.
-Time LeaderMonitor::owed_since(const Tips& tips, const Tips& known) const {
-  const Time now = context_.now();
-  Time since = never;
-  for (const Tip& tip : tips) {
-    if (tip.id() <= tip_in(known, tip.lane).id()) continue;
-    since = std::min(
-        since, summaries_.seat_lists(context_.seat(), tip) ? summaries_.heard_at(context_.seat()) : now);
-  }
-  return std::max(since, now - context_.slots().length());
 }
 
 // Batches are listed even while every disk stands still, and the leader's reservation then runs out. So a
@@ -202,30 +171,36 @@ bool LeaderMonitor::is_pipeline_full() {
   return executed < paused_until_executed_;
 }
 
-// A faulty seat may have kept a summary from the leader. One certificate is out at a time, while the clocks
-// of all later ones run. So it must cover those too, or a lane that is kept from the leader would bring
-// certificates faster than they could be forwarded.
-Time LeaderMonitor::forward_oldest(const Tips& proposed) {
-  if (owed_.empty() || owed_.front().forwarded) return never;
-  Owed& oldest = owed_.front();
-  if (const Time due = oldest.since + forwarding_wait(); context_.now() < due) return due;
-  Owed& furthest = *std::ranges::max_element(owed_ | std::views::reverse, {}, [&](const Owed& one) {
-    return reach_of(one.tips, oldest.tips, proposed);
-  });
-  // The leader answers only for what it can show to others.
-  Summaries shown = summaries_.presentable(furthest.certificate);
-  if (shown.size() < furthest.certificate.size()) {
-    furthest.tips = certified_tips(context_.cluster, shown);
-    furthest.certificate = std::move(shown);
-    return context_.now();
+// A faulty seat may have kept a batch or a summary from the leader. A reminder costs signature checks, so it
+// usually waits for the leader to be overdue. One that is in arrears is reminded at once. It can then keep to
+// the bound whatever is hidden from it, so its debt stops growing.
+Time LeaderMonitor::remind_leader() {
+  const auto first = std::ranges::find(owed_, false, &Owed::forwarded);
+  if (first == owed_.end()) return never;
+  const Time due = first->since + (debts_.is_in_arrears() ? 0us : turnaround());
+  if (context_.now() < due) return due;
+  // The leader keeps only each seat's last reminder, so it answers for no more than this one shows. A faulty
+  // seat can take a summary back, but an honest lane's batch stays in every honest one.
+  Summaries shown = summaries_.presentable(summaries_.all());
+  const Tips certified = certified_tips(context_.cluster, shown);
+  for (Owed& owed : owed_) {
+    for (Tip& tip : owed.tips) {
+      if (const Tip left = tip_in(certified, tip.lane); left.id() < tip.id()) tip = left;
+    }
+    owed.forwarded = true;
   }
-  context_.send(views_.leader(), Reminder{context_.terms.epoch, std::move(shown)});
-  oldest.forwarded = true;
+  const Tips proposed = agreement_.proposed_tips();
+  std::erase_if(owed_, [&](const Owed& owed) { return !advances(owed.tips, proposed); });
+  if (!owed_.empty()) context_.send(views_.leader(), Reminder{context_.terms.epoch, std::move(shown)});
   return never;
 }
 
-Time LeaderMonitor::proposal_deadline() const {
-  return !owed_.empty() && owed_.front().forwarded ? owed_.front().since + bound() : never;
+Time LeaderMonitor::new_view_deadline() const {
+  const Duration timeout =
+      new_view_timeout_min + delays_in_new_view_timeout * std::max(context_.gauge.delay(), disk_delay());
+  // The leader may be waiting for a quorum of view changes that does without that lease.
+  return view_seen_at_ + doubled(timeout) +
+         (summaries_.is_any_ending(2 * lease_margin) ? silence + beat : 0us);
 }
 
 // Replicas that have restarted may be unable to vote on a block. And a leader may let one be decided here,
@@ -241,21 +216,9 @@ Time LeaderMonitor::decision_deadline(bool expects_blocks) {
   const Height reached =
       std::max(std::min(views_.widely_decided(), agreement_.decided()), context_.terms.start);
   const Time since = decision_.update(wanted, reached, context_.now());
-  return since == never ? never
-                        : since + 4 * (std::max(bound(), disk_delay()) + beat * (1 << decision_doublings_));
-}
-
-Time LeaderMonitor::add_grace(Time deadline) {
-  const Time now = context_.now();
-  if (deadline > now) {
-    const Duration earned = (now - grace_reckoned_at_) / time_to_earn_grace;
-    grace_used_ = std::max(grace_used_ - earned, Duration{});
-    grace_reckoned_at_ += earned * time_to_earn_grace;
-    return deadline;
-  }
-  grace_used_ = std::min(grace, grace_used_ + (now - std::max(deadline, grace_reckoned_at_)));
-  grace_reckoned_at_ = now;
-  return now + (grace - grace_used_);
+  if (since == never) return never;
+  // The delay is measured to the nearest seats, and faulty ones among those need not vote.
+  return since + 4 * (std::max(bound(), disk_delay()) + beat * (1 << debts_.doublings()));
 }
 
 }  // namespace keelhold

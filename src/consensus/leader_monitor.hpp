@@ -2,43 +2,35 @@
 
 #include <deque>
 
+#include "consensus/leader_debts.hpp"
 #include "consensus/summary_table.hpp"
 #include "consensus/sync_timer.hpp"
 #include "consensus/views.hpp"
 
 namespace keelhold {
 
-// Decides when to suspect the leader, by one rule, which is Prime's turnaround time: whatever this replica
-// sees certified, the leader must propose within bound(). Time spent beyond that draws on a grace that is
-// earned back slowly, and a leader that has used it up is suspected.
+// Decides when to suspect the leader. It owes three things, each by a time: the start of its view, a proposal
+// of whatever this replica sees certified (Prime's turnaround time), and the decision of each block. Time in
+// which any is overdue is charged to its seat, and a leader that has spent its allowance is suspected.
 //
-// Only the leader's own part is timed, so slow disks depose nobody: the clock stops at a proposal that lacks
-// nothing here but its batches' sync. That is enough because a block which f + 1 honest replicas prepare
-// needs nothing more from the leader (Agreement::adopt). What remains are PBFT's plain timeouts, for a view
-// that does not start and for a block that is never decided.
+// Only the bound on proposals is tight, and it times the leader's own part, so slow disks depose nobody: the
+// clock stops at a proposal that lacks nothing here but its batches' sync. That is enough because a block
+// which f + 1 honest replicas prepare needs nothing more from the leader (Agreement::adopt).
 class LeaderMonitor {
  public:
-  // An honest machine hiccups now and then. So a leader may overrun the bound by this much in all, and earns
-  // it back so slowly that a faulty one can spend it on few requests.
-  static constexpr Duration grace = 70ms;
-  static constexpr int time_to_earn_grace = 200;
-
   LeaderMonitor(const Context& context, SummaryTable& summaries, const Agreement& agreement, Views& views)
       : context_(context),
         summaries_(summaries),
         agreement_(agreement),
         views_(views),
-        graced_(views.leader()) {}
+        debts_(context.cluster) {}
 
   // Follows the measured network, and doubles with each view that decides nothing.
   Duration bound() const;
   Duration disk_delay() const { return own_syncs_.delay(); }
 
-  // A new epoch gives nobody fresh grace.
-  void go_on_from(const LeaderMonitor& earlier);
-
-  // While the backstop finds that blocks take long under honest leaders too, they have longer to be decided.
-  void set_decision_doublings(unsigned doublings) { decision_doublings_ = doublings; }
+  // A new epoch clears no debt.
+  void go_on_from(const LeaderMonitor& earlier) { debts_ = earlier.debts_; }
 
   // A replica that is over a pipeline behind f + 1 others cannot tell what has been proposed, so its clocks
   // stop. They are not cleared, or a faulty leader would gain from a moment's lag.
@@ -51,7 +43,6 @@ class LeaderMonitor {
   // Certified, and not yet proposed.
   struct Owed {
     Tips tips;
-    Summaries certificate;
     Time since;
     LogMark syncing = 0;  // this replica's last record at that time, until it is synced
     bool forwarded = false;
@@ -67,30 +58,34 @@ class LeaderMonitor {
     Time update(Height wanted, Height reached, Time now);
   };
 
-  struct FormerLeader {
-    Seat seat = 0;
-    Duration grace_used;
-    Time grace_reckoned_at;
+  struct Deadline {
+    Time time = never;
+    suspicion::Reason reason = suspicion::Reason::late_proposal;
   };
 
   Duration doubled(Duration base) const;
-  Duration forwarding_wait() const;
+  Duration turnaround() const;
+  void skip_own_pause();
+  void charge_overdue_time();
   void notice_view();
-  void notice_leader();
+  Time watch_view(bool expects_blocks);
   Time notice_certificates(const Tips& proposed);
-  Time owed_since(const Tips& tips, const Tips& known) const;
   void wait_for_own_syncs();
   bool is_pipeline_full();
-  Time forward_oldest(const Tips& proposed);
-  Time proposal_deadline() const;
+  Time remind_leader();
+  Time new_view_deadline() const;
   Time decision_deadline(bool expects_blocks);
-  Time add_grace(Time deadline);
 
   const Context& context_;
   SummaryTable& summaries_;
   const Agreement& agreement_;
   Views& views_;
   SyncTimer own_syncs_;
+  LeaderDebts debts_;
+
+  Deadline deadline_;  // the earliest, at the last poll
+  Time polled_at_;
+  Time poll_due_ = never;
 
   std::pair<View, bool> view_seen_{View{}, true};
   Time view_seen_at_;
@@ -103,12 +98,7 @@ class LeaderMonitor {
   Height paused_until_executed_;
   std::optional<Time> paused_at_;
   bool is_behind_ = false;
-  Seat graced_;  // whose grace this is
-  Duration grace_used_{};
-  Time grace_reckoned_at_;
-  std::deque<FormerLeader> former_leaders_;  // the last f - 1, the latest first
   Awaited decision_;
-  unsigned decision_doublings_ = 0;
 };
 
 }  // namespace keelhold

@@ -36,7 +36,6 @@ class Ordering {
   void close() { closed_ = true; }
   void go_on_from(const Ordering& earlier);
   void suspect_leader(suspicion::Reason reason) { views_.suspect_leader(reason); }
-  void set_decision_doublings(unsigned doublings) { monitor_.set_decision_doublings(doublings); }
   void set_behind(bool is_behind) { monitor_.set_behind(is_behind); }
   // Hands the leader a certificate, even if that is this replica.
   void remind_leader(Summaries certificate);

@@ -8,7 +8,7 @@ constexpr std::size_t copied_bytes_per_microsecond = 16;
 // It also carries only 12,500 messages a second.
 constexpr Duration cost_of_any_copy = 200us;
 constexpr Duration copied_burst = 50ms;
-// Long enough for the leader to earn back the grace that one round of fetches costs it.
+// Long enough for the leader to repay the debt that one round of fetches costs it.
 constexpr Duration shortage_lasts = 10s;
 // For each seat. A fetch costs about one delay, so all doors together can make a follower wait for fetches
 // only a two-hundredth of the time.

@@ -30,15 +30,33 @@ Time Proposer::poll(View view) {
   // A batch that missed its slot's block goes with the next slot's, unless that takes longer than this.
   const Time impatient_at = table_drafted_at_ + slots.length() * 5 / 4;
   const bool is_patient = now < impatient_at && lanes_.has_steady_lane();
-  // In turns, so that neither a stream of reminders nor the lack of them can hold a lane back.
-  std::optional<Draft> draft = reminder_first_ ? draft_from_reminder() : std::nullopt;
-  if (!draft) draft = draft_from_table(is_patient);
-  if (!draft) draft = draft_from_reminder();
+  std::optional<Draft> draft = next_draft(is_patient);
   if (!draft) return is_patient ? impatient_at : never;
-  reminder_first_ = !reminder_first_;
   proposed_at_ = now;
   propose(*height, std::move(*draft));
   return now + gap;
+}
+
+// One block takes both the table and the reminders, so that neither a stream of reminders nor the lack of them
+// holds a lane back. Followers refuse a proof with more summaries than seats, so then the two take turns.
+std::optional<Proposer::Draft> Proposer::next_draft(bool needs_new_slot) {
+  std::optional<Draft> draft;
+  if (std::exchange(is_tables_turn_, false)) draft = draft_from_table(false);
+  if (draft) return draft;
+  std::optional<Draft> reminded = draft_from_reminder();
+  draft = draft_from_table(needs_new_slot && !reminded);
+  if (!draft || !reminded) return draft ? draft : reminded;
+
+  const Tips from_table = draft->tips;
+  raise_tips(draft->tips, reminded->tips);
+  if (draft->tips != from_table) {
+    std::ranges::copy(reminded->proof, std::back_inserter(draft->proof));
+    draft->proof = choose_proof(draft->tips, std::move(draft->proof));
+  }
+  if (draft->proof.size() <= context_.cluster.seats()) return draft;
+  is_tables_turn_ = true;
+  last_tried_ = {};
+  return reminded;
 }
 
 std::optional<Proposer::Draft> Proposer::draft_from_table(bool needs_new_slot) {
@@ -58,17 +76,20 @@ std::optional<Proposer::Draft> Proposer::draft_from_table(bool needs_new_slot) {
   return std::nullopt;
 }
 
-// A faulty seat may have shown other replicas a summary that it hides from the leader. It may also send
-// reminders without end, so signatures are checked last, and a forger rests.
+// A faulty seat may have shown other replicas a summary that it hides from the leader. Each follower times its
+// own reminder, so all are taken together. A seat may also send them without end, so signatures are checked
+// last, and a forger rests.
 //
 // A lease in a reminder may have ended, so that the leader never refuses what a follower with another clock
 // holds it to. But f + 1 of its authors must still be running: a batch that was only listed does not outlive
 // a power cut, and a block with it would never be prepared.
 std::optional<Proposer::Draft> Proposer::draft_from_reminder() {
+  Draft draft;
   for (std::size_t step = 0; step < reminders_.size(); ++step) {
-    last_reminder_ = static_cast<Seat>((last_reminder_ + 1U) % reminders_.size());
-    Reminded& from = reminders_[last_reminder_];
-    const Summaries shown = std::exchange(from.summaries, {});
+    const auto seat = static_cast<Seat>((last_reminder_ + 1U) % reminders_.size());
+    const Seat before = std::exchange(last_reminder_, seat);
+    Reminded& from = reminders_[seat];
+    Summaries shown = std::exchange(from.summaries, {});
     if (context_.now() < from.rests_until || !summaries_.could_be_certificate(shown)) continue;
     Summaries current = shown;
     std::erase_if(current, [&](const SharedSummary& one) { return !summaries_.is_by_current_process(*one); });
@@ -76,14 +97,26 @@ std::optional<Proposer::Draft> Proposer::draft_from_reminder() {
     std::erase_if(tips, [&](const Tip& tip) {
       return vouchers_among(current, tip).count() < context_.cluster.weak_quorum();
     });
-    if (tips.empty()) continue;
+    if (!advances(tips, draft.tips)) continue;
+    raise_tips(tips, draft.tips);
+    std::ranges::copy(draft.proof, std::back_inserter(current));
+    Summaries proof = choose_proof(tips, std::move(current));
+    if (proof.size() > context_.cluster.seats()) {
+      // This one comes first in the next block.
+      from.summaries = std::move(shown);
+      last_reminder_ = before;
+      break;
+    }
     const auto is_genuine = [&](const SharedSummary& one) {
       return context_.verifier.is_genuine(one->endorsement, digest_of(one->summary));
     };
-    if (std::ranges::all_of(shown, is_genuine)) return Draft{tips, choose_proof(tips, std::move(current))};
-    from.rests_until = context_.now() + beat;
+    if (std::ranges::all_of(shown, is_genuine)) {
+      draft = {std::move(tips), std::move(proof)};
+    } else {
+      from.rests_until = context_.now() + beat;
+    }
   }
-  return std::nullopt;
+  return draft.tips.empty() ? std::nullopt : std::optional(std::move(draft));
 }
 
 Tips Proposer::provable_tips(const Summaries& summaries) const {
@@ -123,8 +156,9 @@ Summaries Proposer::choose_proof(const Tips& tips, Summaries summaries) const {
   Summaries proof;
   for (const SharedSummary& one : summaries) {
     const auto needs_it = [&](const Tip& tip) {
-      return vouches_for(one->summary, tip) &&
-             vouchers_among(proof, tip).count() < context_.cluster.weak_quorum();
+      const SeatSet vouchers = vouchers_among(proof, tip);
+      return vouches_for(one->summary, tip) && !vouchers[one->endorsement.seat()] &&
+             vouchers.count() < context_.cluster.weak_quorum();
     };
     if (std::ranges::any_of(tips, needs_it)) proof.push_back(one);
   }

@@ -40,6 +40,7 @@ class Proposer {
     Time rests_until;
   };
 
+  std::optional<Draft> next_draft(bool needs_new_slot);
   std::optional<Draft> draft_from_table(bool needs_new_slot);
   std::optional<Draft> draft_from_reminder();
   Tips provable_tips(const Summaries& summaries) const;
@@ -62,7 +63,7 @@ class Proposer {
   Time table_drafted_at_;
   Time slot_logged_at_;                        // when the newest batch that has been proposed was logged here
   std::tuple<u64, LogMark, bool> last_tried_;  // the table's version, the log's, and `needs_new_slot`
-  bool reminder_first_ = false;
+  bool is_tables_turn_ = false;
 };
 
 }  // namespace keelhold

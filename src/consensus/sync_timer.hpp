@@ -29,7 +29,7 @@ class SyncTimer {
   Duration delay() const { return delay_; }
 
  private:
-  // A leader's grace covers this much.
+  // A leader's allowance covers this much.
   static constexpr Duration usual_sync = 20ms;
   static constexpr Duration max_sync = 10s;
   // Other seats' syncs of the same records end within this many.

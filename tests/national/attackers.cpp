@@ -107,7 +107,7 @@ void Attackers::send_summary(Process& process, PeerId peer, const SharedSummary&
     return OrderingMessage(std::make_shared<const SignedSummary>(SignedSummary{one, endorsement}));
   };
   if (to == followers().front()) process.node().send_to(peer, signed_anew(true));
-  send_later(process, withdrawn_after, peer, signed_anew(false));
+  send_later(process, withdrawn_after + setting_.hold, peer, signed_anew(false));
 }
 
 // The puppet learns from attestations what was decided in place of its own block.

@@ -15,7 +15,7 @@ enum class Attack : u8 {
   // The same, and its doors' batches and its summaries go to all but the leader.
   hide,
   // The same, but its batches are certified only for the follower that is furthest from the leader, and only
-  // for a moment: each summary is taken back.
+  // for a moment: each summary is taken back after 2 ms and `hold`.
   withdraw,
   // Answers pings and lists batches late, which stretches the bounds. As leader it is late by `hold`.
   slow,

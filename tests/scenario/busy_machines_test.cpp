@@ -1,6 +1,5 @@
 // Honest replicas on machines that have too little processor time for their load.
 
-#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -66,7 +65,6 @@ TEST_F(BusyMachines, NorDoLongWaitsThatAllSeatsShare) {
   const View before = report(1).view;
   pay_through_waits_of(90ms);
   EXPECT_TRUE(settles());
-  const KnownBug known("S370");
   EXPECT_EQ(report(1).view, before);
 }
 

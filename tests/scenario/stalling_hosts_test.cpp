@@ -1,6 +1,5 @@
 // Seven seats at distant sites, on hosts that stand still now and then.
 
-#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -54,7 +53,6 @@ TEST_F(StallingHosts, DeposeNoHonestLeaderBesideTwoSeatsThatComplain) {
   ASSERT_EQ(report(1).view, View{});
   stall_each_honest_host_twice(100ms);
   EXPECT_TRUE(settles());
-  const KnownBug known("S510");
   EXPECT_EQ(report(1).view, View{});
 }
 

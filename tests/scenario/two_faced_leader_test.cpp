@@ -115,7 +115,7 @@ class TwoFacedLeaders : public Scenario {
                                << ", and seat 1 holds " << report(1).evidence.size() << " proofs";
   }
 
-  // The bound is about 7 ms, and the grace 70 ms in all.
+  // The bound is about 7 ms, and the allowance one stall of 110 ms.
   void expect_prompt_payments_in_spite_of_dawdling() {
     int late = 0;
     for (int count = 0; count < 40; ++count) {

@@ -10,7 +10,7 @@ namespace {
 constexpr u64 seed_salt = 0x7374616c6c;
 constexpr Duration step_gap = 20ms;
 constexpr Duration quick_step_gap = 500us;
-// Longer than a leader's grace.
+// Longer than a leader may stall.
 constexpr Duration bait_lasts = 400ms;
 constexpr GatewayId stranger = 99;
 

@@ -80,6 +80,21 @@ TEST(DelayGauge, FollowsTheNetworkButNotALiar) {
   EXPECT_EQ(gauge.delay(), 15ms);
 }
 
+TEST(DelayGauge, TheJitterFollowsHonestStallsButNotALiars) {
+  const fakes::TestCluster keys;
+  DelayGauge gauge(keys.cluster(), 0);
+  const auto feed = [&](Duration honest_stall, Duration liars_stall) {
+    for (int round = 1; round <= 5000; ++round) {
+      for (const Seat seat : {1, 2}) gauge.on_sample(seat, 2ms + (round % 100 == 0 ? honest_stall : 0ms));
+      gauge.on_sample(3, 2ms + (round % 100 == 0 ? liars_stall : 0ms));
+    }
+  };
+  feed(0ms, 400ms);
+  EXPECT_EQ(gauge.jitter(), 0us);
+  feed(100ms, 0ms);
+  EXPECT_NEAR(in_seconds(gauge.jitter()), 0.001, 0.0002);
+}
+
 TEST(LaneRhythm, TakesTheSameLoadToBeSteadyInLongSlotsAsInShort) {
   const fakes::TestCluster keys;
   for (const ClockSlots& slots : {ClockSlots(keys.cluster()), ClockSlots(keys.cluster(), 10ms)}) {

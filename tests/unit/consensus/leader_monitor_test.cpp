@@ -13,25 +13,77 @@ struct LeaderMonitors : testing::Test, Voter {
     ASSERT_TRUE(is_in(view));
   }
 
+  void list(Seat seat, const std::vector<SharedBatch>& batches) {
+    Summary listing = summary(batches);
+    listing.serial = ++serial;
+    ordering->on_message(member(seat).lease, sign(member(seat), listing));
+    runtime.wake();
+  }
+
+  void certify(Seat writer = 0) {
+    const SharedBatch batch = batch_after(epoch, opening(writer));
+    for (const Seat seat : others) list(seat, {batch});
+  }
+
   // How long beyond its bound the leader may leave a new certificate.
   Duration overrun() {
-    Summary listing = summary({batch_after(epoch, opening(0))});
-    listing.serial = ++serial;
-    for (const Seat seat : others) ordering->on_message(member(seat).lease, sign(member(seat), listing));
-    const Time due = runtime.now() + ordering->leader_bound();
-    runtime.wake();
+    certify();
+    const Time due = runtime.now() + ordering->leader_bound() - process.slots().length();
     EXPECT_TRUE(scheduler.run_until([&] { return ordering->views().has_complained(); }, 20s));
+    list(last, {});  // so that the next leader owes nothing
     return runtime.now() - due;
   }
 
+  static constexpr Duration stall = LeaderDebts::min_stall;
   u64 serial = 0;
 };
 
-TEST_F(LeaderMonitors, ASeatHasNoFreshGraceAfterFewerThanFOthersHaveLed) {
-  EXPECT_GE(overrun(), LeaderMonitor::grace);
+TEST_F(LeaderMonitors, ASeatKeepsItsDebtHoweverManyOthersHaveLed) {
+  EXPECT_GE(overrun(), stall);
+  for (const View view : {View{2}, View{3}, View{seats}}) begin(view);
+  EXPECT_LT(overrun(), stall / 4);
+}
+
+TEST_F(LeaderMonitors, ButRepaysItInTime) {
+  overrun();
   begin(View{2});
+  settle(30s);
   begin(View{seats});
-  EXPECT_LT(overrun(), LeaderMonitor::grace / 4);
+  const Duration repaid = overrun();
+  EXPECT_GT(repaid, stall / 4);
+  EXPECT_LT(repaid, stall / 2);
+}
+
+TEST_F(LeaderMonitors, APauseOfThisReplicaIsChargedToNobody) {
+  certify();
+  settle(ordering->leader_bound() + stall / 4);
+  runtime.pause_for(1s);
+  settle(1s + stall / 4);
+  EXPECT_FALSE(ordering->views().has_complained());
+  settle(stall);
+  EXPECT_TRUE(ordering->views().has_complained());
+}
+
+TEST_F(LeaderMonitors, OnlyALeaderInArrearsIsRemindedAtOnce) {
+  certify();
+  settle(beat / 2);
+  EXPECT_TRUE(outlet.sent<Reminder>().empty());
+  settle(ordering->leader_bound());
+  ASSERT_EQ(outlet.sent<Reminder>().size(), 1U);
+  settle(stall / 4);
+  certify(2);
+  settle(process.slots().length());
+  EXPECT_EQ(outlet.sent<Reminder>().size(), 2U);
+}
+
+// Its next reminder would replace the one that shows it, perhaps before the leader has read that.
+TEST_F(LeaderMonitors, ACertificateThatIsTakenBackIsNotOwed) {
+  certify();
+  settle(beat / 2);
+  list(last, {});
+  settle(2s);
+  EXPECT_FALSE(ordering->views().has_complained());
+  EXPECT_GE(overrun(), stall);
 }
 
 TEST_F(LeaderMonitors, NoClockStartsUntilThisDiskHasTheBatch) {
@@ -44,29 +96,21 @@ TEST_F(LeaderMonitors, NoClockStartsUntilThisDiskHasTheBatch) {
   outlet.sync();
   settle(ordering->leader_bound());
   EXPECT_FALSE(ordering->views().has_complained());
-  settle(2 * LeaderMonitor::grace);
+  settle(2 * stall);
   EXPECT_TRUE(ordering->views().has_complained());
 }
 
 TEST_F(LeaderMonitors, TheClockStopsWhileThisReplicaIsBehindAndIsNotCleared) {
   const Summary listing = summary({batch_after(epoch, opening(0))});
   for (const Seat seat : others) ordering->on_message(member(seat).lease, sign(member(seat), listing));
-  settle(ordering->leader_bound() + LeaderMonitor::grace / 2);
+  settle(ordering->leader_bound() + stall / 2);
   ordering->set_behind(true);
   settle(5s);
   ordering->set_behind(false);
-  settle(LeaderMonitor::grace / 4);
+  settle(stall / 4);
   EXPECT_FALSE(ordering->views().has_complained());
-  settle(LeaderMonitor::grace / 2);
+  settle(stall * 3 / 4);
   EXPECT_TRUE(ordering->views().has_complained());
-}
-
-TEST_F(LeaderMonitors, ItHasAfterFOthers) {
-  overrun();
-  begin(View{2});
-  begin(View{3});
-  begin(View{seats});
-  EXPECT_GT(overrun(), LeaderMonitor::grace / 2);
 }
 
 }  // namespace

@@ -39,6 +39,24 @@ struct Leading : testing::Test, Voter {
                                [&](const Proposal& sent) { return sent.block.tips == Tips{one->tip()}; });
   }
 
+  // The leader does not run yet.
+  void remind(Seat from, const SharedBatch& hidden) {
+    Reminder reminder{epoch};
+    for (const Seat seat : others) reminder.summaries.push_back(listing(member(seat), {hidden}));
+    ordering->on_message(member(from).lease, reminder);
+  }
+
+  // Each is sent twice: with its proof, and without.
+  std::map<Height, Proposal> proposals() {
+    runtime.wake();
+    settle(beat);
+    std::map<Height, Proposal> found;
+    for (const Proposal& sent : outlet.sent<Proposal>()) {
+      if (!sent.summaries.empty()) found[sent.block.height] = sent;
+    }
+    return found;
+  }
+
   SharedBatch batch = batch_after(epoch, opening(writer));
   u64 serial = 0;
 };
@@ -141,6 +159,38 @@ TEST_F(Leading, FollowsNoReminderThatIsShortOfAQuorum) {
     settle(beat);
     EXPECT_EQ(is_proposed(batch), fifth == real);
   }
+}
+
+TEST_F(Leading, PutsTheTableAndAllRemindersInOneBlock) {
+  write(batch);
+  for (const Seat seat : others) hear(member(seat), {});
+  const SharedBatch hidden = batch_after(epoch, opening(5));
+  const SharedBatch further = batch_after(epoch, hidden->tip());
+  for (const Seat seat : {2, 3}) ordering->on_message(member(seat).lease, listing(member(seat), {batch}));
+  remind(2, hidden);
+  remind(3, further);
+  const Proposal proposal = proposals().at(first);
+  EXPECT_EQ(proposal.block.tips, (Tips{further->tip(), batch->tip()}));
+  for (const Tip& tip : proposal.block.tips) EXPECT_GT(vouchers_among(proposal.summaries, tip).count(), f);
+}
+
+TEST_F(Leading, SplitsWhatWouldTakeMoreSummariesThanAFollowerAccepts) {
+  write(batch);
+  for (const Seat seat : others) hear(member(seat), {});
+  for (const Seat seat : {2, 3}) ordering->on_message(member(seat).lease, listing(member(seat), {batch}));
+  Tips all{batch->tip()};
+  for (const Seat seat : {2, 3, 4}) {
+    const SharedBatch hidden = batch_after(epoch, opening(seat));
+    remind(seat, hidden);
+    raise_tips(all, {hidden->tip()});
+  }
+  Tips proposed;
+  for (const auto& [height, proposal] : proposals()) {
+    EXPECT_LE(proposal.summaries.size(), seats);
+    for (const Tip& tip : proposal.block.tips) EXPECT_GT(vouchers_among(proposal.summaries, tip).count(), f);
+    raise_tips(proposed, proposal.block.tips);
+  }
+  EXPECT_EQ(proposed, all);
 }
 
 TEST_F(Leading, ProposesNothingOutsideASavedReservation) {
