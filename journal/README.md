@@ -103,6 +103,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Through lanes, or through the leader?](lanes-or-through-the-leader.md)
 - [One log, and what a sync costs](log-writes.md)
 - [Finding out an old disk](old-disks.md) (superseded)
+- [One debt for each leader](one-debt-for-each-leader.md)
 - [One rule for the leader](one-rule-for-the-leader.md)
 - [An agreed order of succession](order-of-succession.md)
 - [Ordering on slots of the clock](ordering-on-slots.md)

@@ -302,6 +302,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S883: Slow syncs and packet loss stopped release 0.1.0](s883-slow-disks-and-lossy-links-rerun.md)
 - [S990: Attested headers escape a warden's limit on checks](s990-headers-escape-a-wardens-limit-on-checks.md)
 - [S1180: After an overload, a gateway's payments wait behind its member's statements](s1180-payments-wait-behind-statements.md)
+- [S1380: Hidden lanes depose an honest leader at the furthest site](s1380-hidden-lanes-depose-a-far-leader.md)
 
 ## Rebuilds that stop
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
