@@ -17,11 +17,10 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R912: A disk whose mark is in lost history is never wiped](r912-a-mark-in-lost-history.md)
 - [R995: `join` is silent about hosts that came later](r995-join-is-silent-about-later-hosts.md)
 - [R1231: A stop after many restores raises no alarm that names `recover`](r1231-no-alarm-names-recover.md)
-- [R1233: A repair by a vault that is leaving raises no alarm](r1233-a-leaving-vaults-repair-is-not-reported.md)
+- [R1440: Under a short period, an overload that all seats share ends leases](r1440-an-overload-outlasts-a-short-slack.md)
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
-- [S431: After a surge on a starved machine, leases end](s431-a-surge-on-a-starved-machine-ends-leases.md)
-- [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
 - [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
+- [S1380: Hidden lanes depose an honest leader at the furthest site](s1380-hidden-lanes-depose-a-far-leader.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
 
@@ -296,13 +295,14 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S330: A follower that is behind blames the leader](s330-a-follower-that-is-behind-blames-the-leader.md)
 - [S331: A spare link is taken for a dead leader](s331-a-spare-link-is-taken-for-a-dead-leader.md)
 - [S430: An admission reads the whole journal](s430-an-admission-reads-the-whole-journal.md)
+- [S431: After a surge on a starved machine, leases end](s431-a-surge-on-a-starved-machine-ends-leases.md)
 - [S461: A stolen warden's key uses up the connections to an honest seat](s461-a-stolen-warden-uses-up-a-links-dials.md)
 - [S462: A door tells every member of a flooder's wait](s462-a-door-tells-all-of-a-flooders-wait.md)
+- [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
 - [S881: After an overload, statements keep the vaults overloaded](s881-look-ups-collapse-after-an-overload.md)
 - [S883: Slow syncs and packet loss stopped release 0.1.0](s883-slow-disks-and-lossy-links-rerun.md)
 - [S990: Attested headers escape a warden's limit on checks](s990-headers-escape-a-wardens-limit-on-checks.md)
 - [S1180: After an overload, a gateway's payments wait behind its member's statements](s1180-payments-wait-behind-statements.md)
-- [S1380: Hidden lanes depose an honest leader at the furthest site](s1380-hidden-lanes-depose-a-far-leader.md)
 
 ## Rebuilds that stop
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
@@ -406,8 +406,8 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R1140: No alarm says that transfers are refused](r1140-no-alarm-says-that-transfers-are-refused.md)
 - [R1202: The guide says that a payee can rely on a hold](r1202-the-guide-overstates-a-hold.md)
 - [R1203: `audit --store` on an old backup accuses a sound journal](r1203-an-old-backup-accuses-the-journal.md)
+- [R1233: A repair by a vault that is leaving raises no alarm](r1233-a-leaving-vaults-repair-is-not-reported.md)
 - [R1323: A key that expires cannot be used, and an idle upload is not repeated](r1323-s3-keys-that-expire-and-idle-uploads.md)
-- [R1440: Under a short period, an overload that all seats share ends leases](r1440-an-overload-outlasts-a-short-slack.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
