@@ -155,15 +155,28 @@ Expected<std::string> currency_of(const Header& header, const std::vector<Column
   std::string only = capitals_of(layout.currency);
   std::string source = "--currency is";
   if (!only.empty()) KEELHOLD_TRY(check_format_fits(layout.amounts, only));
-  for (const ColumnMarks& marks : columns) {
-    const std::string advice = fmt::format("If that column is not about the amounts, give --ignore-column {}",
-                                           in_quotes(name_of_column(header, marks.column())));
-    for (const auto& [currency, row] : marks.currencies()) {
-      if (!only.empty() && currency != only) {
+  // By column, with the first row of each.
+  std::map<std::size_t, std::map<std::string, std::size_t>> named;
+  for (const ColumnMarks& marks : columns) named[marks.column()] = marks.currencies();
+  const std::size_t of_amounts = header.columns.find(amount)->second;
+  const std::string& heading = header.row.cells[of_amounts];
+  const auto is_heading = [&](const std::string& unchecked) {
+    return simplified(unchecked) == simplified(heading);
+  };
+  if (const std::string currency = currency_in_heading(heading);
+      !currency.empty() && std::ranges::none_of(layout.unchecked_columns, is_heading))
+    named[of_amounts] = {{currency, header.row.number}};
+  for (const auto& [column, currencies] : named) {
+    const std::string advice =
+        fmt::format("If that column does not name the amounts' currency, give --ignore-column {}",
+                    in_quotes(name_of_column(header, column)));
+    for (const auto& [currency, row] : currencies) {
+      if (currency == only || may_be_sign_of(currency, only)) continue;
+      if (!only.empty() && !may_be_sign_of(only, currency)) {
         return failure("row {} is in {}, but {} {}, and the ledger has one currency. {}", row,
                        in_quotes(currency), source, in_quotes(only), advice);
       }
-      if (only.empty()) source = fmt::format("row {} is in", row);
+      source = fmt::format("row {} is in", row);
       only = currency;
     }
     if (const auto fits = check_format_fits(layout.amounts, only); !fits)

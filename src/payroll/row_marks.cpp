@@ -11,6 +11,7 @@ using Words = std::set<std::string_view>;
 // No mark is longer, and most cells are spared a search.
 constexpr std::size_t max_mark_bytes = 40;
 constexpr std::size_t max_currencies = 3;
+constexpr std::string_view letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 
 // The codes of ISO 4217, by their decimals. Those with two that are also common as names or initials, such as
 // ALL and BOB, count all the same: a column is taken for currencies only if it has nothing else.
@@ -57,6 +58,13 @@ std::string currency_name(std::string_view cell) {
   return name;
 }
 
+// "Bob" and "All" are words, whatever BOB and ALL are.
+bool is_written_as_currency(std::string_view text) {
+  const auto is_small = [](unsigned char letter) { return std::islower(letter) != 0; };
+  return is_currency(currency_name(text)) &&
+         (std::ranges::all_of(text, is_small) || std::ranges::none_of(text, is_small));
+}
+
 bool has_any(std::string_view text, std::initializer_list<std::string_view> parts) {
   return std::ranges::any_of(parts, [&](std::string_view part) { return text.find(part) != text.npos; });
 }
@@ -81,6 +89,20 @@ bool is_void_mark(std::string_view cell) {
   return cell.size() <= max_mark_bytes && is_void_word(capitals_of(cell));
 }
 
+std::string currency_in_heading(std::string_view heading) {
+  const std::string_view words = heading.substr(0, heading.find_last_of(letters) + 1);
+  const std::string_view last_word = words.substr(words.find_last_not_of(letters) + 1);
+  if (is_written_as_currency(last_word)) return currency_name(last_word);
+  const auto* const sign =
+      std::ranges::find_if(signs, [&](const auto& one) { return has_any(heading, {one.first}); });
+  return std::string(sign != signs.end() ? sign->first : "");
+}
+
+bool may_be_sign_of(std::string_view sign, std::string_view code) {
+  return std::ranges::any_of(signs,
+                             [&](const auto& one) { return one.first == sign && lists(one.second, code); });
+}
+
 ColumnMarks::ColumnMarks(std::size_t column, std::string_view heading) : column_(column) {
   static const Words of_currencies{"CUR", "CURR", "WHRUNG", "WAEHRUNG", "DEVISE", "MONEDA", "VALUTA"};
   static const Words of_directions{"DC", "CD", "SIGN", "SIDE"};
@@ -91,21 +113,29 @@ ColumnMarks::ColumnMarks(std::size_t column, std::string_view heading) : column_
   is_of_directions_ =
       of_directions.contains(name) || has_any(name, {"DRCR", "CRDR", "DEBIT", "CDTDBT", "DIRECTION"});
   is_of_titles_ = has_any(name, {"TITLE", "TITEL", "NAME", "SALUTATION", "PREFIX", "INITIAL", "DESIGNATION"});
-  is_of_void_flags_ = is_void_word(name.substr(name.starts_with("IS") ? 2 : 0));
+  is_of_states_ = has_any(name, {"STATUS", "TYPE", "INDICATOR"});
+  std::string_view flag = name;
+  if (flag.starts_with("IS")) flag.remove_prefix(2);
+  if (flag.ends_with("FLAG")) flag.remove_suffix(4);
+  is_of_void_flags_ = is_void_word(flag);
 }
 
 std::optional<std::string_view> ColumnMarks::take(std::size_t row, std::string_view cell) {
   static const Words debits{"DEBIT", "DBIT", "DIRECTDEBIT"};
   static const Words short_debits{"D", "DB", "DR"};
-  static const Words denials{"NO", "N", "FALSE", "F", "0", "-"};
+  static const Words denials{"NO", "N", "FALSE", "F", "NEIN", "NONE", "NULL", "N/A"};
   if (cell.empty() || cell == last_harmless_) return std::nullopt;
   const std::string name = currency_name(cell);
-  has_other_texts_ = has_other_texts_ || !is_currency(name);
+  has_other_texts_ = has_other_texts_ || !is_written_as_currency(cell);
   if (currencies_.size() < max_currencies) currencies_.emplace(name, row);
   const std::string word = cell.size() <= max_mark_bytes ? capitals_of(cell) : "";
-  if (is_void_word(word) || (is_of_void_flags_ && !denials.contains(name))) return "marks the row as void";
+  const bool is_flagged =
+      is_of_void_flags_ && !denials.contains(name) && cell.find_first_not_of("0.,-") != cell.npos;
+  if (is_void_word(word) || is_flagged ||
+      (is_of_states_ && is_void_mark(cell.substr(0, cell.find_first_not_of(letters)))))
+    return "marks the row as void";
   // "Dr" is a doctor's title too, and "D" may be anything.
-  if (debits.contains(word) || (cell == "DR" && !is_of_titles_) ||
+  if (debits.contains(word) || ((cell == "DR" || (is_of_states_ && word == "DR")) && !is_of_titles_) ||
       (is_of_directions_ && short_debits.contains(word)))
     return "marks the row as a debit";
   last_harmless_ = cell;

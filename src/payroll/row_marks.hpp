@@ -14,6 +14,12 @@ namespace keelhold {
 // Such as "VOID" or "Cancelled".
 bool is_void_mark(std::string_view cell);
 
+// The code or the sign in a heading such as "Amount (JPY)" or "Net €", or else nothing.
+std::string currency_in_heading(std::string_view heading);
+
+// As "$" may be for CAD.
+bool may_be_sign_of(std::string_view sign, std::string_view code);
+
 // Watches one such column.
 class ColumnMarks {
  public:
@@ -30,6 +36,7 @@ class ColumnMarks {
   bool is_of_currencies_ = false;
   bool is_of_directions_ = false;
   bool is_of_titles_ = false;
+  bool is_of_states_ = false;
   bool is_of_void_flags_ = false;
   bool has_other_texts_ = false;  // than currencies
   std::map<std::string, std::size_t> currencies_;

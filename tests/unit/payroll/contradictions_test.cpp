@@ -60,11 +60,43 @@ TEST(Contradictions, NorIsACurrencyThatAnOptionContradicts) {
   EXPECT_EQ(verdict_on(yen, {.debit = 0, .currency = "jpy"}), "pays 2");
 }
 
+TEST(Contradictions, TheAmountsOwnHeadingMayNameTheirCurrency) {
+  const auto verdict = [](const std::string& heading, PayrollLayout layout) {
+    layout.headings = {{"amount", heading}};
+    return verdict_on(fmt::format("credit;{}\n1;3100\n2;450\n", heading), layout);
+  };
+  const PayrollLayout dollars{.debit = 0, .currency = "USD"};
+  for (const char* heading : {"Amount (JPY)", "Net pay in JPY", "amount_jpy", "JPY", "Net ¥"}) {
+    EXPECT_THAT(verdict(heading, dollars), HasSubstr("--currency is \"USD\"")) << heading;
+    EXPECT_THAT(verdict(heading, written_like("$1,234.56")), HasSubstr("--amount-format has $")) << heading;
+    EXPECT_EQ(verdict(heading, {.debit = 0, .currency = "JPY"}), "pays 2") << heading;
+    EXPECT_EQ(verdict(heading, {.debit = 0, .currency = "USD", .unchecked_columns = {heading}}), "pays 2");
+  }
+  for (const char* heading : {"Net pay", "Amount ($)", "TOP UP", "Pay All", "OVERALL"})
+    EXPECT_EQ(verdict(heading, dollars), "pays 2") << heading;
+}
+
+TEST(Contradictions, NeitherASignOfTheSameCurrencyNorANameIsAnother) {
+  const PayrollLayout dollars{.debit = 0, .currency = "USD"};
+  EXPECT_EQ(verdict_on(with_column("Currency", "$", "$"), dollars), "pays 2");
+  EXPECT_EQ(read_payroll(with_column("Currency", "€", "EUR"), {.debit = 0}).value().currency, "EUR");
+  EXPECT_THAT(verdict_on(with_column("Currency", "$", "CAD"), dollars), HasSubstr("one currency"));
+  EXPECT_THAT(verdict_on(with_column("Currency", "€", "€"), dollars), HasSubstr("one currency"));
+  EXPECT_THAT(verdict_on(with_column("Currency", "USD", "CAD") + "3;7;$\n"), HasSubstr("one currency"));
+  EXPECT_EQ(verdict_on(with_column("Manager", "Bob", "Ron")), "pays 2");
+  EXPECT_EQ(verdict_on(with_column("Shift", "All", "All"), dollars), "pays 2");
+}
+
 TEST(Contradictions, NorIsARowThatIsMarkedAsADebitOrVoid) {
   for (const auto& [heading, first, second] :
        std::initializer_list<std::array<const char*, 3>>{{"Type", "CR", "DR"},
                                                          {"Dr/Cr", "Cr", "Dr"},
                                                          {"D/C", "C", "D"},
+                                                         {"Entry type", "Cr.", "Dr."},
+                                                         {"Status", "Cleared", "Void - reissued"},
+                                                         {"Void flag", "N", "Y"},
+                                                         {"Reversal", "0.00", "450.00"},
+                                                         {"Deleted", "NULL", "2027-05-01"},
                                                          {"", "Credit", "debit"},
                                                          {"Status", "OK", "VOID"},
                                                          {"Name", "Ada", "** Void **"},
