@@ -219,6 +219,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W1460: A settlement lifts a debt far over its cap](w1460-a-settlement-lifts-a-debt-over-its-cap.md)
 - [W1461: `set-time` ends every hold, unannounced](w1461-set-time-ends-every-hold.md)
 - [W1462: The guides pay each net twice](w1462-the-guides-pay-each-net-twice.md)
+- [W1500: pay-file misses a currency in the amount's heading, and refuses some files that contradict nothing](w1500-pay-file-misses-a-currency-in-the-amounts-heading.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
