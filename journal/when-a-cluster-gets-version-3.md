@@ -14,4 +14,4 @@ We had begun on the third before we saw the guides' positions. The choice betwee
 
 **In tests,** an order would shift every position too. So a `Cluster` in C++ can open at either version, as it can have a smaller ring. Scenarios open at 3.
 Of the seeds with operators, 60% open at 2, and those operators raise the version amid the faults. So do 15% of the others, which stay there.
-Tests of real processes stay at 2, but for the files about attacks, crashes, doors and rebuilds, which carry the mark `newest_version`.
+Tests of real processes stay at 2, but for those of attacks and doors, and half of those of crashes and rebuilds. We first moved all of those, which left what new clusters run without them. Running each at both versions would not fit CI.

@@ -120,7 +120,8 @@ def new_cluster(scratch, request):
     def start(kind=Cluster, **flags):
         if "history" not in flags:
             flags.setdefault("segment_bits", SMALL_SEGMENT_BITS)
-        if request.node.get_closest_marker("newest_version"):
+        marked = request.node.get_closest_marker
+        if marked("newest_version") or marked("either_version") and zlib.crc32(request.node.name.encode()) % 2:
             flags.setdefault("version", NEWEST_VERSION)
         cluster = kind(Path(tempfile.mkdtemp(prefix="c", dir=scratch)), **flags)
         request.addfinalizer(cluster.destroy)
