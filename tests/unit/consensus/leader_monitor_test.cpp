@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "consensus/backstop.hpp"
 #include "unit/consensus/voter.hpp"
 
 namespace keelhold {
@@ -111,6 +112,42 @@ TEST_F(LeaderMonitors, TheClockStopsWhileThisReplicaIsBehindAndIsNotCleared) {
   EXPECT_FALSE(ordering->views().has_complained());
   settle(stall * 3 / 4);
   EXPECT_TRUE(ordering->views().has_complained());
+}
+
+TEST_F(LeaderMonitors, TheBackstopStopsTheClockWhilePeersAreOverAPipelineAhead) {
+  Backstop backstop(process);
+  backstop.poll(*ordering, start + limits::pipeline_depth + 1);
+  certify();
+  settle(1s);
+  EXPECT_FALSE(ordering->views().has_complained());
+
+  backstop.poll(*ordering, start + limits::pipeline_depth);
+  runtime.wake();
+  settle(1s);
+  EXPECT_TRUE(ordering->views().has_complained());
+}
+
+// With no proposer, as when a summary is taken back before the leader's next block. Its reminder would go to
+// itself, and so nowhere.
+TEST_F(LeaderMonitors, OnlyAFollowerComplainsOfACertificateThatIsNotProposed) {
+  const auto complains_under = [&](Seat leader) {
+    EffectQueue effects;
+    Context context{process, effects, terms};
+    context.terms.first_leader = leader;
+    SummaryTable table(context);
+    Lanes lanes(context, table, Tips{});
+    Summariser summariser(context, table, lanes, Tips{});
+    Agreement agreement(context, lanes, summariser, start);
+    Views views(context, agreement);
+    LeaderMonitor monitor(context, table, agreement, views);
+
+    const Summary listing = summary({batch_after(epoch, opening(0))});
+    for (const Seat seat : others) table.on_summary(member(seat).lease, sign(member(seat), listing));
+    for (const Time end = runtime.now() + 1s; runtime.now() < end; scheduler.run_for(1ms)) monitor.poll(true);
+    return views.has_complained();
+  };
+  EXPECT_FALSE(complains_under(own_seat));
+  EXPECT_TRUE(complains_under(last));
 }
 
 }  // namespace
