@@ -32,6 +32,15 @@ Duration clock_lead(const AgentReport& report, Time arrived) {
   return std::max(report.host.clock, Time{}) - arrived;
 }
 
+bool has_taken_a_lease(const AgentReport& before, const AgentReport& report) {
+  const auto has_lease = [](const BayReport& one) { return one.process && one.process->granted; };
+  return std::ranges::any_of(report.bays, [&](const BayReport& one) {
+    return has_lease(one) && std::ranges::none_of(before.bays, [&](const BayReport& earlier) {
+             return has_lease(earlier) && earlier.process->key == one.process->key;
+           });
+  });
+}
+
 bool is_starting(const ProcessReport& process) {
   return !process.granted || (!process.replica && !process.vault && !process.door);
 }
@@ -118,6 +127,8 @@ void Pool::on_report(HostId host, AgentReport report) {
   Host& known = hosts_[host];
   if (!known.report || known.report->host.image_list_version != report.host.image_list_version)
     known.list_since = now;
+  // A clock that is right can seem to be behind by the delay of each report, for good.
+  if (known.report && has_taken_a_lease(*known.report, report)) known.has_refused_for_clock = false;
   known.has_refused_for_clock = clock_lead(report, now) < -ClockCheck::tolerance &&
                                 (known.has_refused_for_clock ||
                                  std::ranges::count(report.bays, clock_refusal, &BayReport::trouble) > 0);

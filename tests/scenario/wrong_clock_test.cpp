@@ -140,6 +140,22 @@ TEST_F(WrongClocks, AHostWhoseClockIsWrongIsNamedAndServesNothing) {
   EXPECT_NE(machines(1).incumbent()->host, &spare);
 }
 
+// Both clocks end at the limit of the skew, so each report of the host seems older than the tolerance.
+TEST_F(WrongClocks, AHostThatRefusedALeaseIsNamedOnlyUntilItTakesOne) {
+  begin(4, period);
+  Host& spare = *machines(1).hosts()[1];
+  const auto is_seated_there = [&] { return machines(1).incumbent().value().host == &spare; };
+  spare.set_clock(-limits::clock_skew - 500ms);
+  machines(1).set_warden_clock(limits::clock_skew);
+  ASSERT_TRUE(eventually([&] { return !alarm(1, "clock_wrong").empty(); }, 3min));
+  stage().run_for(3 * period);
+  EXPECT_THAT(alarm(1, "clock_wrong"), HasSubstr("host 1/1"));
+
+  spare.set_clock(-limits::clock_skew);
+  ASSERT_TRUE(eventually(is_seated_there, 3min));
+  EXPECT_EQ(alarm(1, "clock_wrong"), "");
+}
+
 TEST_F(WrongClocks, RebuildsGoOnAfterAllClocksWereAheadAndTheOperatorsSetTheTimeRight) {
   begin(4, period);
   run_a_year_ahead();
