@@ -409,6 +409,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R1203: `audit --store` on an old backup accuses a sound journal](r1203-an-old-backup-accuses-the-journal.md)
 - [R1233: A repair by a vault that is leaving raises no alarm](r1233-a-leaving-vaults-repair-is-not-reported.md)
 - [R1323: A key that expires cannot be used, and an idle upload is not repeated](r1323-s3-keys-that-expire-and-idle-uploads.md)
+- [R1560: `clock_wrong` outlasts the wrong clock](r1560-clock-wrong-outlasts-the-wrong-clock.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
