@@ -508,3 +508,4 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T1181: The test's hostile wardens never answer](t1181-the-hostile-wardens-never-answer.md)
 - [T1232: A feed outruns the journal that the simulator checks it by](t1232-a-feed-outruns-the-simulators-journal.md)
 - [T1324: Two tests of `recover` were made milder after they failed](t1324-two-tests-of-recover-were-made-milder.md)
+- [T1561: The scenario of slow sources passes only in most seeds](t1561-a-laggards-ninth-reply.md)
