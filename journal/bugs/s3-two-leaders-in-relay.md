@@ -10,6 +10,6 @@ not help: with one honest clock ahead, they can date each handover before the la
 **Fix.** The [backstop](../../docs/internals/protocol.md#the-longest-delay) keeps each lane's wait and each seat's charge across views and epochs. And a seat has fresh grace only if f others have
 led since it last did. The payment now takes under 0.5 s, or 1.7 s with the backstop alone, and then an honest seat leads. With no gap between handovers at all, and an epoch every 4 ms, it takes 2.1 s at seven seats and 3.2 s at ten.
 
-**Tests.** `LeadersInRelay.*`, `LeadersInRelayByTwoClocks.*` and `EpochsWithoutPause.*`, which hold the attacker to the stated bound.
+**Tests.** `*/LeadersInRelay.*`, `*/LeadersInRelayByTwoClocks.*` and `EpochsWithoutPause.*`, which hold the attacker to the stated bound.
 
 **Cost.** As for [S1](s1-a-two-faced-leader-stops-all-payments.md). Two seats in relay that stay below the backstop's patience can still delay payments by some hundreds of milliseconds, until their grace is gone.

@@ -12,14 +12,16 @@ class LeadersInRelayByTwoClocks : public Relays {
 };
 
 // The control.
-TEST_F(LeadersInRelayByTwoClocks, OneThatCensorsAndKeepsTheLeadIsDeposed) {
+TEST_P(LeadersInRelayByTwoClocks, OneThatCensorsAndKeepsTheLeadIsDeposed) {
   expect_a_payment(false);
   EXPECT_GT(report(2).view_changes, 0U);
 }
 
-TEST_F(LeadersInRelayByTwoClocks, TwoThatHandOverInTurnCannotCensor) {
+TEST_P(LeadersInRelayByTwoClocks, TwoThatHandOverInTurnCannotCensor) {
   EXPECT_LT(in_seconds(expect_a_payment(true)), in_seconds(longest_delay(2)));
 }
+
+INSTANTIATE_TEST_SUITE_P(Versions, LeadersInRelayByTwoClocks, testing::Values(2, 3));
 
 }  // namespace
 }  // namespace keelhold::sim

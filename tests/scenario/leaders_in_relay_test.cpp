@@ -11,19 +11,22 @@ class LeadersInRelay : public Relays {
 };
 
 // The control.
-TEST_F(LeadersInRelay, OneThatCensorsAndKeepsTheLeadIsDeposed) {
+TEST_P(LeadersInRelay, OneThatCensorsAndKeepsTheLeadIsDeposed) {
   expect_a_payment(false);
   EXPECT_GT(report(2).view_changes, 0U);
 }
 
-TEST_F(LeadersInRelay, TwoThatHandOverInTurnCannotCensor) {
+TEST_P(LeadersInRelay, TwoThatHandOverInTurnCannotCensor) {
   EXPECT_LT(in_seconds(expect_a_payment(true)), in_seconds(longest_delay(2)));
+  EXPECT_GT(report(2).epoch, Epoch{GetParam() == 2 ? 4U : 2U}) << "the attack never got going";
 }
 
 // The backstop alone would leave them seven times 250 ms.
-TEST_F(LeadersInRelay, TheyGainNoFreshGraceByHandingOver) {
+TEST_P(LeadersInRelay, TheyGainNoFreshGraceByHandingOver) {
   EXPECT_LT(in_seconds(expect_a_payment(true)), 0.5);
 }
+
+INSTANTIATE_TEST_SUITE_P(Versions, LeadersInRelay, testing::Values(2, 3));
 
 }  // namespace
 }  // namespace keelhold::sim

@@ -10,13 +10,18 @@
 namespace keelhold::sim {
 
 // Seats 0 and 1 are the attacker's, wardens included. The five others are honest, and the network is calm.
-class Relays : public Scenario {
+// Under ledger version 2 each names the other as its deputy. Under 3 the relay ends at the second handover.
+class Relays : public Scenario, public testing::WithParamInterface<LedgerVersion> {
  protected:
   // With a skew, the attacker dates its handovers early and late by turns.
   void begin_relay(Duration skew) {
     skew_ = skew;
     const Opening opening{.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000};
-    begin(calm_plan({.seats = 7, .opening = opening, .min_handover_gap = 0s, .checkpoint_blocks = 4096}));
+    begin(calm_plan({.seats = 7,
+                     .opening = opening,
+                     .min_handover_gap = 0s,
+                     .checkpoint_blocks = 4096,
+                     .opening_version = GetParam()}));
     ASSERT_TRUE(settles());
     replica(2).runtime().options().skew = skew;
     stage().run_for(1s);
