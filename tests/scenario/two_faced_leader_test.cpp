@@ -108,11 +108,14 @@ class TwoFacedLeaders : public Scenario {
   void expect_a_payment_in_spite_of_censorship() {
     const auto is_answered = [&] { return member().is_answered(never); };
     const Height before = report(1).executed;
+    const Time began = stage().now();
     pay();
     censor_until(is_answered, 60s);
     EXPECT_TRUE(is_answered()) << "after 60 s and " << report(1).executed.value - before.value
                                << " empty blocks, the view is " << report(1).view.value
                                << ", and seat 1 holds " << report(1).evidence.size() << " proofs";
+    // Its debt alone would depose the leader too, but only after seconds.
+    EXPECT_LT(stage().now() - began, longest_delay(1));
   }
 
   // The bound is about 7 ms, and the allowance one stall of 110 ms.
