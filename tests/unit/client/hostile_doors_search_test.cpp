@@ -25,10 +25,15 @@ struct Habits {
 
 class World {
  public:
-  World(Seat seats, u64 seed) : service(seats), random_(seed), habits_(random_) {
+  // A gateway that has had few answers exchanges its doors within seconds, which hides how its turns work.
+  World(Seat seats, u64 seed, int earlier_payments) : service(seats), random_(seed), habits_(random_) {
     service.has_other_traffic = false;
     service.network.weather = {.shortest_delay = 1ms, .longest_delay = random_.between(1ms, 20ms)};
     service.scheduler.run_for(1500ms);
+    for (int count = 0; count < earlier_payments; ++count) {
+      EXPECT_TRUE(gateway_.transfer(std::vector(1, Payment{0, 1, 1}), never, [](auto /*replies*/) {}));
+      service.scheduler.run_for(500ms);
+    }
     EXPECT_TRUE(gateway_.transfer(std::vector(lines, Payment{0, 1, 1}), never, [](auto /*replies*/) {}));
     // Stalls spend every budget that the gateway has.
     service.is_stalled = true;
@@ -158,14 +163,14 @@ Duration bound(std::size_t doors, std::size_t f) {
   return 3s + static_cast<int>(f + 1) * DoorTurns::max_gap + static_cast<int>(doors - f) * 1min;
 }
 
-void search(Seat seats, u64 first_seed, u64 seeds) {
+void search(Seat seats, u64 first_seed, u64 seeds, int earlier_payments = 0) {
   const std::size_t f = (seats - 1) / 3;
   std::array<Duration, 4> longest{};
   for (u64 seed = first_seed; seed < first_seed + seeds; ++seed) {
     const std::size_t kind = seed % 4;
     const std::size_t hostile = std::array<std::size_t, 4>{f, f + 1, seats - 1U, seats - 1U}[kind];
     const bool beside = kind == 3;
-    World world(seats, seed);
+    World world(seats, seed, earlier_payments);
     world.corrupt(hostile, beside);
     const Duration limit = bound(beside ? 2 * seats : hostile, f);
     const Duration wait = world.longest_wait(limit);
@@ -184,8 +189,16 @@ TEST_P(HostileDoorsSearch, EveryCallIsAnsweredWithinTheBound) {
   search(static_cast<Seat>(GetParam()), 0, 32);
 }
 
+TEST_P(HostileDoorsSearch, AlsoAtAGatewayThatHasServedForLong) {
+  search(static_cast<Seat>(GetParam()), 0, 32, 8);
+}
+
 TEST_P(SoakHostileDoorsSearch, EveryCallIsAnsweredWithinTheBound) {
   search(static_cast<Seat>(GetParam()), 1000, 400);
+}
+
+TEST_P(SoakHostileDoorsSearch, AlsoAtAGatewayThatHasServedForLong) {
+  search(static_cast<Seat>(GetParam()), 1000, 400, 8);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seats, HostileDoorsSearch, testing::Values(4, 7, 13),

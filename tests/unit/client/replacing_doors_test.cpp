@@ -1,5 +1,6 @@
 // When a gateway dials, and when it does not. All times here are simulated.
 
+#include "fakes/known_bug.hpp"
 #include "unit/client/gateway_fixture.hpp"
 
 namespace keelhold::fakes {
@@ -53,6 +54,17 @@ TEST_P(ReplacingDoors, ThoseThatAllVanishAreReplacedWithinTwoSeconds) {
   EXPECT_LT(time_to_pay() / 1ms, 2000);
   run_for(300ms);
   EXPECT_LT(time_to_pay() / 1ms, 10);
+}
+
+TEST_P(ReplacingDoors, ThoseThatAllVanishSoonAfterAStallAreReplacedAsQuickly) {
+  stall_for(10s);
+  EXPECT_LT(time_to_pay(), 11s);
+  run_for(1s);
+  EXPECT_LT(time_to_pay() / 1ms, 10);
+  for (const Seat seat : seats_in_use()) service.doors[seat]->runtime().pause();
+  const Duration wait = time_to_pay();
+  const KnownBug known("S1520");
+  EXPECT_LT(wait / 1ms, 2000);
 }
 
 TEST_P(ReplacingDoors, OneThatVanishesBesideAStallCostsNoDial) {
