@@ -304,6 +304,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S883: Slow syncs and packet loss stopped release 0.1.0](s883-slow-disks-and-lossy-links-rerun.md)
 - [S990: Attested headers escape a warden's limit on checks](s990-headers-escape-a-wardens-limit-on-checks.md)
 - [S1180: After an overload, a gateway's payments wait behind its member's statements](s1180-payments-wait-behind-statements.md)
+- [S1520: After a stall, doors that vanish are replaced late](s1520-a-stall-hides-doors-that-vanish.md)
 - [S1540: False roll calls bring a hostile seat the lead for good](s1540-false-roll-calls-win-the-lead.md)
 
 ## Rebuilds that stop
