@@ -303,6 +303,10 @@ Expected<> run_audit(const Options& options, Output& output) {
        .nets = &positions});
   if (stored && !stored->outcome()) return in_context(options.store.string(), stored->outcome().error());
   KEELHOLD_TRY(report);
+  // Any other store that ends early cannot be told from an older copy.
+  if (const u64 full = report->header.journal_size / cluster->segment_entries();
+      stored && stored->entries() == 0 && full > 0)
+    return failure("{}: it has NO SEGMENT of this journal, which has filled {}", options.store.string(), full);
   const bool has_own_start = !options.from.empty() && range->from != JournalMark(positions.first());
   KEELHOLD_TRY(check_is_new(*range, has_own_start, *report));
   KEELHOLD_TRY(invented.outcome());

@@ -4,8 +4,8 @@ import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import keelhold, stores
-from test_kept_stores_are_used_again import SEGMENT, pay, wait_until_a_checkpoint_is_stored
+from harness import keelhold, stores, wait_until
+from test_kept_stores_are_used_again import SEGMENT, lose_every_replica, pay, wait_until_a_checkpoint_is_stored
 from test_restore import take_checkpoints_often
 
 
@@ -56,6 +56,32 @@ def test_a_backup_passes_only_if_it_can_be_restored(new_cluster, new_gateway):
     cluster.up()
     said = assert_only_the_whole_one_passes(audit)
     assert (said["entries_from_store"], said["entries_from_cluster"]) == (4 * SEGMENT, said["entries"] - 4 * SEGMENT)
+
+
+def test_a_backup_fails_without_its_segments_but_not_for_damage_that_a_restore_mends(new_cluster, new_gateway):
+    def verify(store):
+        return json.loads(keelhold("store", "verify", store, "--dir", cluster.dir, "--json").stdout)
+
+    cluster = new_cluster(segment_bits=6, doors=0)
+    wait_until("seat 0 has a checkpoint", lambda: any(vault["has_checkpoint"] for vault in cluster.seat(0)["vaults"]))
+    bare = shutil.copytree(stores.store_of(cluster, 0) / "checkpoint", cluster.home / "bare" / "checkpoint").parent
+    shutil.copytree(stores.store_of(cluster, 0) / "piece", bare / "piece")
+    assert "NO PAYMENT" in keelhold("store", "verify", bare, "--dir", cluster.dir).stdout and verify(bare)["empty"]
+    pay(cluster, new_gateway, "kept", SEGMENT)
+    assert "NO SEGMENT" in cluster.json("audit", "--store", bare, check=False).get("error", "")
+
+    scratched = shutil.copytree(stores.store_of(cluster, 0) / "segment", cluster.home / "scratched" / "segment").parent
+    intact = verify(scratched)
+    (segment,) = stores.copies_of(scratched, 0)
+    first, *middle, last = segment.read_bytes()
+    stores.overwrite(segment, bytes([first ^ 1, *middle, last ^ 1]))
+    assert verify(scratched) == intact and int(intact["position"]) == SEGMENT and not intact["empty"]
+    assert cluster.json("audit", "--store", scratched)["entries_from_store"] == SEGMENT
+    cluster.down()
+    lose_every_replica(cluster)
+    stores.lose_disks(cluster, *range(4))
+    scratched.rename(stores.store_of(cluster, 0))
+    assert cluster.json("recover", "--trust-seat", 0)["journal_root"] == intact["journal_root"]
 
 
 def public_files(cluster):

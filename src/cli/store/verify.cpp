@@ -25,6 +25,13 @@ void report(const Options& options, const Salvaged& restored, Output& output) {
                  {"checkpoint", end.checkpoint ? nlohmann::ordered_json(end.checkpoint->value) : nullptr},
                  {"checkpoints_passed_over", end.checkpoints_passed_over},
                  {"journal_root", to_hex(restored.descent.found_root())}};
+  output.json["empty"] = end.position == 0;
+  if (end.position == 0) {
+    output.say("{} is EMPTY: it holds NO PAYMENT, and only the opening balances can be restored from it.",
+               options.store.string());
+    output.say("  It is no backup of any entry that the ledger has made.");
+    return;
+  }
   output.say("{} can be restored. A restore would end before position {}, at {}.", options.store.string(),
              end.position, format_time(end.time));
   output.say("  {}", end.checkpoint
