@@ -6,6 +6,7 @@
 #include "cli/options.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/lists_in_force.hpp"
+#include "cluster/plain_words.hpp"
 #include "cluster/provision.hpp"
 #include "cluster/releases.hpp"
 #include "os/cluster_files.hpp"
@@ -190,6 +191,10 @@ Expected<> submit_order(const Cluster& cluster, const NumberedMotion& order,
   output.json["serial"] = serial;
   // Said first, or an operator whose command was killed could only order the same thing a second time.
   output.say("Submitting order {}. If this is interrupted, ask again by {}.", serial, to_ask_again);
+  if (std::holds_alternative<SetTime>(order.action)) {
+    output.json["warning"] = fmt::format("It sets the ledger's time. {}", effects_of_setting_time);
+    output.say("{}", output.json["warning"].get<std::string>());
+  }
   if (const auto written = Output::check_written(); !written)
     return failure("the order was not sent this time: {}", written.error().message);
   SocketShell shell;

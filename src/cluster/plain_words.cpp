@@ -84,10 +84,8 @@ std::string words_for(const RevokeGateway& revoke) {
 std::string words_for(const SetTime& set) {
   const auto& [not_before] = set;
   return fmt::format(
-      "SET THE LEDGER'S TIME, backwards if need be, to that of the seats' clocks, but no earlier than {}. "
-      "While the ledger is at version 2, THAT ENDS EVERY OPEN HOLD OF EVERY MEMBER at once. From version 3 on, "
-      "each hold keeps the time that it has left. Every other deadline in the ledger counts as passed.",
-      words_for(not_before));
+      "SET THE LEDGER'S TIME, backwards if need be, to that of the seats' clocks, but no earlier than {}. {}",
+      words_for(not_before), effects_of_setting_time);
 }
 
 std::string words_for(const AddMember& add) {

@@ -9,6 +9,10 @@ namespace keelhold {
 
 using Lines = std::vector<std::string>;
 
+inline constexpr std::string_view effects_of_setting_time =
+    "While the ledger is at version 2, THAT ENDS EVERY OPEN HOLD OF EVERY MEMBER at once. From version 3 on, "
+    "each hold keeps the time that it has left. Every other deadline in the ledger counts as passed.";
+
 Lines describe(const Cluster& cluster);
 // The genesis file that the motion brings is spelled out too, unless it is that of `known`, the reader's own
 // cluster, and the motion does not found it.

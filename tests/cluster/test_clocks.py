@@ -67,6 +67,6 @@ def test_the_operators_set_the_ledgers_time_back_and_the_audit_accepts_it(cluste
     cluster.rebuild(0)
     assert "ledger_time_ahead" in [alarm["name"] for alarm in cluster.seat(0)["alarms"]]
 
-    keelhold("admin", "set-time", "--dir", cluster.dir)
+    assert "ENDS EVERY OPEN HOLD" in keelhold("admin", "set-time", "--dir", cluster.dir).stdout
     assert date_of_a_transfer() < "2100"
     cluster.verify()
