@@ -11,6 +11,6 @@ The other way round, a column of `$` was refused with `--currency USD`, as were 
 **Fix.** The amount's heading counts as one more column of currencies, by its last word or a sign. A sign agrees with each code that it may stand for. Outside a column that is headed as one of currencies, a word of mixed case is no code.
 Under "Status", "Type" or "Indicator", "Dr" counts in any case, and a word for void counts if the cell begins with it. Zero and the usual words for nothing set no flag.
 
-**Still not read:** a currency in a title above the header; "D" under a heading that does not say debit, since it may be a grade; and codes in a column with an unknown heading and any other text in it.
+**Still not read:** a currency in a title above the header; "D" under a heading that does not say debit, since it may be a grade; and codes in a column with an unknown heading and any other text in it. [W1583](w1583-pay-file-misses-a-currency-in-a-title.md) reads most of these.
 
 **Tests.** `Contradictions.TheAmountsOwnHeadingMayNameTheirCurrency`, `NeitherASignOfTheSameCurrencyNorANameIsAnother` and `NorIsARowThatIsMarkedAsADebitOrVoid`.

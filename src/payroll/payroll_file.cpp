@@ -149,14 +149,18 @@ Expected<> check_marks(const Header& header, const CsvRow& row, std::vector<Colu
   return outcome;
 }
 
+// The first row of each currency.
+using FirstRows = std::map<std::string, std::size_t>;
+
 // The one that the file's rows are in, if it says. The ledger has one currency, and converts nothing.
 Expected<std::string> currency_of(const Header& header, const std::vector<ColumnMarks>& columns,
-                                  const PayrollLayout& layout) {
+                                  const FirstRows& in_titles, const PayrollLayout& layout) {
   std::string only = capitals_of(layout.currency);
   std::string source = "--currency is";
   if (!only.empty()) KEELHOLD_TRY(check_format_fits(layout.amounts, only));
-  // By column, with the first row of each.
-  std::map<std::size_t, std::map<std::string, std::size_t>> named;
+  // By column. The titles have none.
+  std::map<std::optional<std::size_t>, FirstRows> named;
+  if (!in_titles.empty()) named[std::nullopt] = in_titles;
   for (const ColumnMarks& marks : columns) named[marks.column()] = marks.currencies();
   const std::size_t of_amounts = header.columns.find(amount)->second;
   const std::string& heading = header.row.cells[of_amounts];
@@ -168,8 +172,9 @@ Expected<std::string> currency_of(const Header& header, const std::vector<Column
     named[of_amounts] = {{currency, header.row.number}};
   for (const auto& [column, currencies] : named) {
     const std::string advice =
-        fmt::format("If that column does not name the amounts' currency, give --ignore-column {}",
-                    in_quotes(name_of_column(header, column)));
+        column ? fmt::format("If that column does not name the amounts' currency, give --ignore-column {}",
+                             in_quotes(name_of_column(header, *column)))
+               : "If the title above the header does not name the amounts' currency, remove it";
     for (const auto& [currency, row] : currencies) {
       if (currency == only || may_be_sign_of(currency, only)) continue;
       if (!only.empty() && !may_be_sign_of(only, currency)) {
@@ -370,6 +375,7 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
   std::vector<SplitAmount> split_amounts;
   bool has_spare_cell = header->row.cells.back().empty();
   std::set<std::size_t> unheaded;
+  FirstRows in_titles;
   const auto add = [&](const CsvRow& row) {
     const bool is_header = row.cells == headings;
     RowReader reader(*header, layout, row);
@@ -381,6 +387,7 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
     }
     if (is_header) return;
     if (row.number < file.header_row) {
+      for (const std::string& currency : currencies_in_title(row)) in_titles.emplace(currency, row.number);
       if (reader.looks_like_payment())
         file.bad_rows.push_back({row.number, "it looks like a payment, but is above the header"});
       return;
@@ -404,7 +411,7 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
     file.rows.push_back({row.number, std::move(*transfer)});
   };
   KEELHOLD_TRY(read_csv(text, header->separator, add));
-  auto currency = currency_of(*header, *checked, layout);
+  auto currency = currency_of(*header, *checked, in_titles, layout);
   KEELHOLD_TRY(currency);
   file.currency = std::move(*currency);
   for (const std::size_t column : unheaded) file.ignored_columns.push_back(name_of_column(*header, column));

@@ -58,6 +58,27 @@ std::string currency_name(std::string_view cell) {
   return name;
 }
 
+// The code or the sign for a name such as "US Dollars". Any other text stands for itself.
+std::string currency_called(std::string_view cell) {
+  static const std::map<std::string_view, std::string_view> names{{"DOLLAR", "$"},
+                                                                  {"USDOLLAR", "USD"},
+                                                                  {"UNITEDSTATESDOLLAR", "USD"},
+                                                                  {"CANADIANDOLLAR", "CAD"},
+                                                                  {"AUSTRALIANDOLLAR", "AUD"},
+                                                                  {"EURO", "EUR"},
+                                                                  {"POUND", "£"},
+                                                                  {"BRITISHPOUND", "GBP"},
+                                                                  {"POUNDSTERLING", "GBP"},
+                                                                  {"STERLING", "GBP"},
+                                                                  {"SWISSFRANC", "CHF"},
+                                                                  {"YEN", "JPY"},
+                                                                  {"JAPANESEYEN", "JPY"}};
+  std::string name = capitals_of(cell.substr(0, max_mark_bytes));
+  if (name.ends_with('S')) name.pop_back();
+  const auto known = names.find(name);
+  return known != names.end() ? std::string(known->second) : currency_name(cell);
+}
+
 // "Bob" and "All" are words, whatever BOB and ALL are.
 bool is_written_as_currency(std::string_view text) {
   const auto is_small = [](unsigned char letter) { return std::islower(letter) != 0; };
@@ -67,6 +88,20 @@ bool is_written_as_currency(std::string_view text) {
 
 bool has_any(std::string_view text, std::initializer_list<std::string_view> parts) {
   return std::ranges::any_of(parts, [&](std::string_view part) { return text.find(part) != text.npos; });
+}
+
+// Not "Amount in currency", or "Currency rate".
+bool is_heading_of_currencies(std::string_view capitals) {
+  static const Words headings{"CUR", "CURR", "WHRUNG", "WAEHRUNG", "DEVISE", "MONEDA", "VALUTA"};
+  if (capitals.ends_with("CODE")) capitals.remove_suffix(4);
+  return headings.contains(capitals) ||
+         (has_any(capitals, {"CURRENCY", "CCY"}) && !has_any(capitals, {"AMOUNT", "RATE", "INCURRENCY"}));
+}
+
+// What exports put where they have nothing to say.
+bool is_blank(std::string_view cell) {
+  static const Words words{"NONE", "NULL", "N/A"};
+  return cell.find_first_not_of("0.,-") == cell.npos || words.contains(currency_name(cell));
 }
 
 bool is_void_word(std::string_view word) {
@@ -98,22 +133,35 @@ std::string currency_in_heading(std::string_view heading) {
   return std::string(sign != signs.end() ? sign->first : "");
 }
 
+std::vector<std::string> currencies_in_title(const CsvRow& title) {
+  constexpr std::string_view gaps = " \t\r\n:;,.=()[]";
+  std::vector<std::string> found;
+  bool follows_label = false;
+  for (const std::string_view cell : title.cells) {
+    for (std::size_t at = cell.find_first_not_of(gaps); at != cell.npos;) {
+      const std::string_view word = cell.substr(at, cell.find_first_of(gaps, at) - at);
+      if (follows_label && is_currency(word)) found.emplace_back(word);
+      const std::string name = capitals_of(word);
+      if (name != "CODE") follows_label = name == "IN" || is_heading_of_currencies(name);
+      at = cell.find_first_not_of(gaps, at + word.size());
+    }
+  }
+  return found;
+}
+
 bool may_be_sign_of(std::string_view sign, std::string_view code) {
   return std::ranges::any_of(signs,
                              [&](const auto& one) { return one.first == sign && lists(one.second, code); });
 }
 
 ColumnMarks::ColumnMarks(std::size_t column, std::string_view heading) : column_(column) {
-  static const Words of_currencies{"CUR", "CURR", "WHRUNG", "WAEHRUNG", "DEVISE", "MONEDA", "VALUTA"};
   static const Words of_directions{"DC", "CD", "SIGN", "SIDE"};
   const std::string name = capitals_of(heading);
-  // Not "Amount in currency", or "Currency rate".
-  is_of_currencies_ = of_currencies.contains(name) || (has_any(name, {"CURRENCY", "CCY"}) &&
-                                                       !has_any(name, {"AMOUNT", "RATE", "INCURRENCY"}));
-  is_of_directions_ =
-      of_directions.contains(name) || has_any(name, {"DRCR", "CRDR", "DEBIT", "CDTDBT", "DIRECTION"});
+  is_of_currencies_ = is_heading_of_currencies(name);
   is_of_titles_ = has_any(name, {"TITLE", "TITEL", "NAME", "SALUTATION", "PREFIX", "INITIAL", "DESIGNATION"});
   is_of_states_ = has_any(name, {"STATUS", "TYPE", "INDICATOR"});
+  is_of_directions_ = (is_of_states_ && !is_of_titles_) || of_directions.contains(name) ||
+                      has_any(name, {"DRCR", "CRDR", "DEBIT", "CDTDBT", "DIRECTION"});
   std::string_view flag = name;
   if (flag.starts_with("IS")) flag.remove_prefix(2);
   if (flag.ends_with("FLAG")) flag.remove_suffix(4);
@@ -123,19 +171,16 @@ ColumnMarks::ColumnMarks(std::size_t column, std::string_view heading) : column_
 std::optional<std::string_view> ColumnMarks::take(std::size_t row, std::string_view cell) {
   static const Words debits{"DEBIT", "DBIT", "DIRECTDEBIT"};
   static const Words short_debits{"D", "DB", "DR"};
-  static const Words denials{"NO", "N", "FALSE", "F", "NEIN", "NONE", "NULL", "N/A"};
-  if (cell.empty() || cell == last_harmless_) return std::nullopt;
-  const std::string name = currency_name(cell);
+  static const Words denials{"NO", "N", "FALSE", "F", "NEIN"};
+  if (cell == last_harmless_ || is_blank(cell)) return std::nullopt;
   has_other_texts_ = has_other_texts_ || !is_written_as_currency(cell);
-  if (currencies_.size() < max_currencies) currencies_.emplace(name, row);
+  if (currencies_.size() < max_currencies) currencies_.emplace(currency_called(cell), row);
   const std::string word = cell.size() <= max_mark_bytes ? capitals_of(cell) : "";
-  const bool is_flagged =
-      is_of_void_flags_ && !denials.contains(name) && cell.find_first_not_of("0.,-") != cell.npos;
-  if (is_void_word(word) || is_flagged ||
+  if (is_void_word(word) || (is_of_void_flags_ && !denials.contains(currency_name(cell))) ||
       (is_of_states_ && is_void_mark(cell.substr(0, cell.find_first_not_of(letters)))))
     return "marks the row as void";
   // "Dr" is a doctor's title too, and "D" may be anything.
-  if (debits.contains(word) || ((cell == "DR" || (is_of_states_ && word == "DR")) && !is_of_titles_) ||
+  if (debits.contains(word) || (cell == "DR" && !is_of_titles_) ||
       (is_of_directions_ && short_debits.contains(word)))
     return "marks the row as a debit";
   last_harmless_ = cell;

@@ -17,6 +17,9 @@ bool is_void_mark(std::string_view cell);
 // The code or the sign in a heading such as "Amount (JPY)" or "Net €", or else nothing.
 std::string currency_in_heading(std::string_view heading);
 
+// Each code or sign that follows a word such as "Currency" or "in", in a row above the header.
+std::vector<std::string> currencies_in_title(const CsvRow& title);
+
 // As "$" may be for CAD.
 bool may_be_sign_of(std::string_view sign, std::string_view code);
 

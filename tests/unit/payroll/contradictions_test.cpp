@@ -87,11 +87,49 @@ TEST(Contradictions, NeitherASignOfTheSameCurrencyNorANameIsAnother) {
   EXPECT_EQ(verdict_on(with_column("Shift", "All", "All"), dollars), "pays 2");
 }
 
+TEST(Contradictions, ATitleMayNameTheCurrency) {
+  const auto verdict = [](std::string_view title, const std::string& currency) {
+    return verdict_on(fmt::format("{}\ncredit,amount\n1,3100\n2,450\n", title),
+                      {.debit = 0, .currency = currency});
+  };
+  for (const char* title : {"Currency,JPY", "May,,Currency code:,,JPY", "Pay CCY: ¥", "May (amounts in JPY).",
+                            "Currency,JPY,Department,ALL"}) {
+    EXPECT_THAT(verdict(title, "USD"), testing::ContainsRegex("row 1 is in .*remove it")) << title;
+    EXPECT_EQ(verdict(title, "JPY"), "pays 2") << title;
+  }
+  for (const char* title : {"Department,ALL", "Made by BOB", "Staff in all sites", "Currency,", "Pay in May"})
+    EXPECT_EQ(verdict(title, "USD"), "pays 2") << title;
+  EXPECT_THAT(verdict_on("Currency;JPY\n" + with_column("Currency", "USD", "USD")),
+              HasSubstr("one currency"));
+}
+
+TEST(Contradictions, ACellThatSaysNothingIsAsGoodAsEmpty) {
+  for (const char* heading : {"Curr Code", "Para birimi"}) {
+    for (const char* nothing : {"-", "n/a", "NULL"}) {
+      const std::string last = fmt::format("3;7;{}\n", nothing);
+      EXPECT_THAT(verdict_on(with_column(heading, "USD", "JPY") + last), HasSubstr("one currency"));
+      EXPECT_EQ(verdict_on(with_column(heading, "USD", "USD") + last), "pays 3");
+    }
+  }
+  EXPECT_THAT(verdict_on(with_column("Curr Code", "840", "392")), HasSubstr("one currency"));
+}
+
+TEST(Contradictions, ACommonNameIsItsCurrency) {
+  const PayrollLayout dollars{.debit = 0, .currency = "USD"};
+  for (const char* name : {"US Dollar", "U.S. dollars", "Dollar"})
+    EXPECT_EQ(verdict_on(with_column("Currency", name, "USD"), dollars), "pays 2") << name;
+  for (const char* name : {"Canadian Dollar", "Yen", "Fiji Dollar"})
+    EXPECT_THAT(verdict_on(with_column("Currency", name, name), dollars), HasSubstr("one currency")) << name;
+  EXPECT_EQ(verdict_on(with_column("Currency", "Euro", "€"), {.debit = 0, .currency = "EUR"}), "pays 2");
+  EXPECT_EQ(verdict_on(with_column("Manager", "Sterling", "Yen"), dollars), "pays 2");
+}
+
 TEST(Contradictions, NorIsARowThatIsMarkedAsADebitOrVoid) {
   for (const auto& [heading, first, second] :
        std::initializer_list<std::array<const char*, 3>>{{"Type", "CR", "DR"},
                                                          {"Dr/Cr", "Cr", "Dr"},
                                                          {"D/C", "C", "D"},
+                                                         {"Type", "C", "D"},
                                                          {"Entry type", "Cr.", "Dr."},
                                                          {"Status", "Cleared", "Void - reissued"},
                                                          {"Void flag", "N", "Y"},
