@@ -1,14 +1,17 @@
 """The retry loop. ../../retry-cases.json holds it and the TypeScript client's to the same rules."""
 
+import inspect
 import json
 import math
 import random
 import secrets
 import ssl
 import time
+import traceback
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from http.client import HTTPException, HTTPResponse
+from itertools import pairwise
 from typing import Any, Generic, TypeVar
 
 from .connections import Connections
@@ -94,6 +97,7 @@ class Transport:
                     attempts.refusal = error
                     return attempts
             except (HTTPException, OSError) as error:
+                _raise_if_from_a_signal_handler(error)
                 attempts.trouble = f"{type(error).__name__}: {error}"
             if time.monotonic() + pause >= deadline:
                 return attempts
@@ -101,6 +105,19 @@ class Transport:
                 time.sleep(random.uniform(pause / 2, pause))
                 pause = min(2 * pause, MAX_PAUSE)
             self._current = turn = (turn + 1) % len(self.urls)
+
+
+def _raise_if_from_a_signal_handler(error: Exception) -> None:
+    """Its type cannot tell, since a socket raises TimeoutError too. But a handler is given the frame that it interrupts."""
+    for (interrupted, _), (frame, _) in pairwise(traceback.walk_tb(error.__traceback__)):
+        names, rest, _, values = inspect.getargvalues(frame)
+        others = values.get(rest) if rest else None
+        if any(one is interrupted for one in (*map(values.get, names), *(others if isinstance(others, tuple) else ()))):
+            raise error
+    # cattrs wraps whatever is raised while it parses.
+    if isinstance(error, ExceptionGroup):
+        for inner in error.exceptions:
+            _raise_if_from_a_signal_handler(inner)
 
 
 def _exchange(gateway: Connections, path: str, headers: Mapping[str, str], content: bytes | None, timeout: float,
@@ -126,8 +143,8 @@ def _answer_in(response: HTTPResponse, parse: Callable[[Any], T]) -> T | Problem
         if 200 <= response.status < 300:
             return parse(json.loads(content) if media_type == "application/json" else content.decode())
         problem = ProblemError(json.loads(content))
-    # Not every exception, since one may be a signal handler's.
     except (ValueError, LookupError, TypeError, AttributeError, ArithmeticError, RecursionError, ExceptionGroup) as error:
+        _raise_if_from_a_signal_handler(error)
         raise foreign from error
     if media_type == "application/problem+json" and problem.problem["type"].startswith(PROBLEM_PREFIX):
         return problem

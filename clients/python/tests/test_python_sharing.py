@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+import pkgutil
 import signal
 import socket
 import threading
@@ -82,6 +83,44 @@ def test_a_call_that_a_signal_cuts_short_leaves_nothing_behind(gateway):
         for amount in range(1, 301):
             pytest.raises(Interrupted, pay, STALLED)
             assert pay(amount).amount == amount
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.parametrize("kind", [TimeoutError, ConnectionError, ValueError])
+@pytest.mark.parametrize("step", ["http.client.HTTPConnection.getresponse", "json.loads"])
+def test_a_handlers_exception_is_not_taken_for_the_gateways_trouble(gateway, monkeypatch, kind, step):
+    def interrupt(*_):
+        monkeypatch.undo()
+        raise kind
+
+    def signalled(*args, real=pkgutil.resolve_name(step)):
+        if threading.current_thread() is threading.main_thread():
+            signal.raise_signal(signal.SIGUSR1)
+        return real(*args)
+
+    before = signal.signal(signal.SIGUSR1, interrupt)
+    try:
+        monkeypatch.setattr(step, signalled)
+        pytest.raises(kind, pay, 1)
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert pay(2).amount == 2
+
+
+def test_nor_is_one_that_the_parser_has_wrapped(gateway):
+    def interrupt(number, frame):
+        raise TimeoutError
+
+    def parse(_):
+        try:
+            signal.raise_signal(signal.SIGUSR1)
+        except TimeoutError as error:
+            raise ExceptionGroup("while structuring", [error]) from None
+
+    before = signal.signal(signal.SIGUSR1, interrupt)
+    try:
+        pytest.raises(TimeoutError, gateway._transport.insist, "/", parse, key="key", body={"amount": "1"})
     finally:
         signal.signal(signal.SIGUSR1, before)
 
