@@ -220,6 +220,11 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W1461: `set-time` ends every hold, unannounced](w1461-set-time-ends-every-hold.md)
 - [W1462: The guides pay each net twice](w1462-the-guides-pay-each-net-twice.md)
 - [W1500: pay-file misses a currency in the amount's heading, and refuses some files that contradict nothing](w1500-pay-file-misses-a-currency-in-the-amounts-heading.md)
+- [W1580: A backup without any segment passes its test](w1580-a-backup-without-segments-passes-its-test.md)
+- [W1581: The guide says that any damage to a segment fails a backup's test](w1581-the-guide-says-that-all-damage-fails-a-backup.md)
+- [W1582: `set-time` without a motion file ends every hold without a word](w1582-set-time-ends-holds-without-a-word.md)
+- [W1583: pay-file misses a currency in a title, and refuses a currency's name](w1583-pay-file-misses-a-currency-in-a-title.md)
+- [W1584: The Python client swallows a signal handler's `TimeoutError`](w1584-the-python-client-swallows-a-handlers-timeout.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
