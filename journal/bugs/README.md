@@ -21,7 +21,9 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
 - [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
 - [S1380: Hidden lanes depose an honest leader at the furthest site](s1380-hidden-lanes-depose-a-far-leader.md)
+- [S1540: False roll calls bring a hostile seat the lead for good](s1540-false-roll-calls-win-the-lead.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
+- [T1561: The scenario of slow sources passes only in most seeds](t1561-a-laggards-ninth-reply.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
 
 ## Wrong answers and lost data
@@ -310,7 +312,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S990: Attested headers escape a warden's limit on checks](s990-headers-escape-a-wardens-limit-on-checks.md)
 - [S1180: After an overload, a gateway's payments wait behind its member's statements](s1180-payments-wait-behind-statements.md)
 - [S1520: After a stall, doors that vanish are replaced late](s1520-a-stall-hides-doors-that-vanish.md)
-- [S1540: False roll calls bring a hostile seat the lead for good](s1540-false-roll-calls-win-the-lead.md)
 
 ## Rebuilds that stop
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
@@ -515,4 +516,3 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T1181: The test's hostile wardens never answer](t1181-the-hostile-wardens-never-answer.md)
 - [T1232: A feed outruns the journal that the simulator checks it by](t1232-a-feed-outruns-the-simulators-journal.md)
 - [T1324: Two tests of `recover` were made milder after they failed](t1324-two-tests-of-recover-were-made-milder.md)
-- [T1561: The scenario of slow sources passes only in most seeds](t1561-a-laggards-ninth-reply.md)
