@@ -86,3 +86,6 @@ None of the three failures was run again.
 - `power_cuts` verified a receipt in the moment that a warden was replaced. The receipt was refused, as the auditor's guide says, and the driver counts that as a failure.
 
 Not run since the earlier run: seeds above 27,000, `keelhold-sim --day`, `spec/check --deep`, the soak suites of GoogleTest, the drills, the test with over a hundred shards, the long cases of `test_recover_is_killed.py`, and `make lint`.
+
+**Since returns are checked against their originals,** `test_faults.py[hostile_doors]` fails too. Its follower reads the feed twice, and wants the same events. A return whose original could not be read in time has `"unchecked": true` in one reading only.
+In two runs that was the only difference, no other promise broke, and all 250,000 rows were answered. The test is unchanged. Either the follower reads an unchecked event again, as the guide tells members to, or the feed waits for the check.
