@@ -150,7 +150,9 @@ class TroubledCluster(Cluster):
         """As `systemctl restart` would, once another release is installed on the seat's machines."""
         with self._lock:
             processes = self.seat_processes(seat)
-            for process in processes:
+            # A unit's main process is told first. An agent that saw its replica end would report a crash.
+            mains = {machine.child.pid for machine in self._of([seat])}
+            for process in sorted(processes, key=lambda one: one.pid not in mains):
                 process.signal(signal.SIGTERM)
             wait_until("they have ended", lambda: not any(process.alive() for process in processes), interval_s=0.01)
             for machine in self._of([seat]):
