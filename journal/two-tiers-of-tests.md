@@ -14,7 +14,7 @@ Topic: Checking and measuring
 | Models and seeds; the thread sanitizer; the address sanitizer, all at once | 165; 70; 823 |
 | The lint, beside those and at the lowest priority | 1,044 |
 | 22 mutants, after the lint | 63 |
-| The other 863 tests of real processes | @@CLUSTERS@@ |
+| The other 863 tests of real processes | 828 |
 
 | Change | Its own gain |
 |---|---|
@@ -22,7 +22,7 @@ Topic: Checking and measuring
 | The lint's passes are kept outside the checkout, under a hash that leaves its path out | A fresh clone only preprocesses: 20 s on eight cores for 754 files, in place of most of the lint's time. A new machine gains nothing |
 | The lint and the mutants run beside the sanitizers | They use the cores that the longest scenarios leave idle. Not timed apart |
 
-We had guessed that the real clusters were the largest part by far. In processor time they are not: they leave a quarter of the cores idle, and the address sanitizer and the lint each cost about as much.
+We had guessed that the real clusters were the largest part by far. They are 14 of the 37 minutes, and the address sanitizer and the lint together took 17.
 
 **Not done.**
 - Running the lint beside the real clusters would hide it wholly. But those tests are sensitive to time, and no test is tried twice.
