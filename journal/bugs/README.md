@@ -516,3 +516,4 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [T1181: The test's hostile wardens never answer](t1181-the-hostile-wardens-never-answer.md)
 - [T1232: A feed outruns the journal that the simulator checks it by](t1232-a-feed-outruns-the-simulators-journal.md)
 - [T1324: Two tests of `recover` were made milder after they failed](t1324-two-tests-of-recover-were-made-milder.md)
+- [T1463: A restart in the harness counts a crash](t1463-a-restart-in-the-harness-counts-a-crash.md)
