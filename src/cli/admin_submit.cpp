@@ -332,8 +332,8 @@ Expected<> check_forgets_nothing(const Cluster& cluster, const WardenList& list,
       return failure("seat {}'s warden was replaced after this was proposed: propose it again", seat);
     if (moved.term > term_of(roster.at(seat))) ++unseated;
   }
-  // A new warden never resumes an old replica, and its own is seated by 2f + 1 other seats.
-  if (attested && unseated > cluster.f()) {
+  // A new warden never resumes an old replica, and its own is seated by a quorum of other seats.
+  if (attested && unseated >= cluster.blocking_set()) {
     return failure(
         "{} seats would be waiting for a new warden's replica, which stops the cluster for good: submit this "
         "again once the seat that was replaced before votes",

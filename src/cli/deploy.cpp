@@ -9,9 +9,9 @@ namespace {
 
 // The wardens of f seats may be stolen together, and each lease must carry the signed list of their heirs.
 // Only a new cluster is asked: one that is founded must still be joined, upgraded and recovered.
-Expected<> check_wardens_are_replaceable(const ClusterPlan& plan) {
+Expected<> check_wardens_are_replaceable(const ClusterPlan& plan, const Thresholds& thresholds) {
   SignedWardenList wardens;
-  wardens.list.appointments.resize((std::clamp<std::size_t>(plan.seats.size(), 4, limits::seats) - 1) / 3);
+  wardens.list.appointments.resize(thresholds.f());
   const std::size_t max_threshold =
       (limits::warden_list_bytes - encoded_size(wardens)) / encoded_size(OperatorSignature{});
   if (plan.operator_threshold <= max_threshold) return {};
@@ -33,7 +33,9 @@ Action deploy_command(CLI::App& command) {
     const ClusterDirectory cluster(*directory);
     const auto plan = load_plan(*plan_file);
     KEELHOLD_TRY(plan);
-    KEELHOLD_TRY(check_wardens_are_replaceable(*plan));
+    const auto thresholds = plan->thresholds();
+    KEELHOLD_TRY(thresholds);
+    KEELHOLD_TRY(check_wardens_are_replaceable(*plan, *thresholds));
     KEELHOLD_TRY(cluster.check_vacant());
     if (*images) KEELHOLD_TRY(check_runnable(**images, plan->drill));
     const auto founding = deploy(*plan, images->value_or(built_images(plan->drill)), cluster);
@@ -54,14 +56,14 @@ Action deploy_command(CLI::App& command) {
       }
     }
     output.json["sites"] = nlohmann::ordered_json::array();
-    for (const SiteLoss& loss : site_losses(plan->seats)) {
+    for (const SiteLoss& loss : site_losses(*thresholds, plan->seats)) {
       output.json["sites"].push_back({{"site", loss.site},
                                       {"seats", loss.seats},
                                       {"payments_go_on", loss.spare_seats >= 0},
                                       {"spare_seats", std::max(loss.spare_seats, 0)},
                                       {"keeps_every_transfer", loss.keeps_every_transfer}});
     }
-    for (const std::string& line : describe_sites(plan->seats)) output.say("{}", line);
+    for (const std::string& line : describe_sites(*thresholds, plan->seats)) output.say("{}", line);
     output.json["cluster"] = to_hex(digest_of(founding->genesis));
     output.json["founded"] = !plan->keys;
     if (plan->keys) {

@@ -64,7 +64,7 @@ Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost)
   return survivors;
 }
 
-void report(const Descent& descent, std::size_t seats, Output& output) {
+void report(const Descent& descent, const Thresholds& thresholds, Output& output) {
   output.json = {{"entries", descent.journal_size},
                  {"journal_root", to_hex(descent.found_root())},
                  {"ledger", to_hex(descent.found_ledger())},
@@ -73,8 +73,8 @@ void report(const Descent& descent, std::size_t seats, Output& output) {
                  {"intact_logs", intact_logs(descent.survivors, descent.flaws)},
                  {"trusted_seat", descent.trusted ? nlohmann::ordered_json(*descent.trusted) : nullptr},
                  {"accepted_locks", descent.accepted},
-                 {"text", describe(descent, seats)}};
-  for (const std::string& line : describe(descent, seats)) output.say("{}", line);
+                 {"text", describe(descent, thresholds)}};
+  for (const std::string& line : describe(descent, thresholds)) output.say("{}", line);
 }
 
 void report_end_of_stores(const std::optional<EndOfStores>& end, Output& output) {
@@ -167,7 +167,7 @@ Expected<> recover_here(const Options& options, const ClusterDirectory& director
   KEELHOLD_TRY(kept);
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
-  report(*cluster->genesis().descent, cluster->seats(), output);
+  report(*cluster->genesis().descent, *cluster, output);
   KEELHOLD_TRY(report_left_out(directory, output));
   if (!fs::exists(*kept)) return {};
   output.json["kept"] = *kept;
@@ -183,7 +183,7 @@ Expected<> recover_elsewhere(const Options& options, const Cluster& cluster, con
   const auto founding =
       recover_into(lost, survivors, *plan, options.images.value_or(built_images(plan->drill)), directory);
   KEELHOLD_TRY(founding);
-  report(*founding->genesis.descent, cluster.seats(), output);
+  report(*founding->genesis.descent, cluster, output);
   KEELHOLD_TRY(report_left_out(directory, output));
   const auto last = list_in_force(cluster, lost.images());
   const bool has_same_images =
@@ -219,14 +219,14 @@ Expected<> recover(const Options& options, Output& output) {
   KEELHOLD_TRY(survivors);
   if (options.only_examine && options.motion.empty() && is_recovered_and_unused(lost, *survivors)) {
     warn_of_earlier_run();
-    report(*cluster->genesis().descent, cluster->seats(), output);
+    report(*cluster->genesis().descent, *cluster, output);
     return report_left_out(lost, output);
   }
   if (!options.only_examine) return recover_elsewhere(options, *cluster, lost, *survivors, output);
   const auto motion = load_motion(options.motion);
   const auto found = examine(lost, motion ? at_date_of(*motion, *survivors) : *survivors);
   KEELHOLD_TRY(found);
-  report(found->descent, cluster->seats(), output);
+  report(found->descent, *cluster, output);
   report_end_of_stores(found->end_of_stores, output);
   report_stores_ahead(found->stores_ahead, output);
   std::istringstream csv(found->left_out);

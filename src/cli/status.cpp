@@ -47,14 +47,16 @@ class Describer {
   bool is_down() const { return one_machine_ && !supervisor_; }
 
   Json cluster(Survey survey) const {
-    const Diagnosis diagnosis = diagnose(survey.seats);
+    const Diagnosis diagnosis = diagnose(survey.thresholds, survey.seats);
     add_alarms(diagnosis, survey.seats);
     Json all{{"epoch", survey.epoch() ? Json(survey.epoch()->value) : Json()},
              {"leader", or_null(survey.leader())},
              {"journal_size", or_null(survey.journal_size())},
              {"rebuild_period_s", in_seconds(survey.seats[0].config.settings.period)},
              {"supervisor_pid", or_null(supervisor_)},
-             {"ledger", describe_ledger(ledger_of(survey.seats))}};
+             {"ledger", describe_ledger(ledger_of(survey.thresholds, survey.seats))},
+             {"faults", survey.thresholds.f()},
+             {"quorum", survey.thresholds.quorum()}};
     all.update(describe_health(diagnosis));
     for (const SeatSurvey& one : survey.seats) {
       all["seats"].push_back(seat(one));
@@ -246,7 +248,7 @@ bool refuses_transfers(const Json& seat) {
 std::string margin_of(const Json& cluster) {
   const int spare = cluster["spare_seats"];
   if (spare < 0) return "too few seats are known to vote for payments to settle";
-  if (3 * std::ranges::count_if(cluster["seats"], refuses_transfers) >= std::ssize(cluster["seats"]))
+  if (std::ranges::count_if(cluster["seats"], refuses_transfers) > cluster["faults"].get<int>())
     return "payments are refused until more stores take history";
   return fmt::format("{} more seat{} can be lost before payments stop{}", spare, spare == 1 ? "" : "s",
                      cluster["spare_healthy_seats"] < 0 ? ", and they wait for a seat in trouble" : "");

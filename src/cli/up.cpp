@@ -14,6 +14,7 @@ struct UpOptions {
   std::filesystem::path directory;
   std::optional<std::filesystem::path> images;
   std::optional<std::size_t> replicas;
+  std::optional<u16> faults;
   std::optional<u16> doors;
   std::optional<u64> accounts;
   std::optional<u32> gateways;
@@ -40,26 +41,30 @@ Expected<> parse_flag(const char* flag, const std::optional<std::string>& text,
 }
 
 // Door processes cost CPU time, and a large cluster on one machine has none to spare.
-u16 doors_for(std::size_t seats, std::size_t gateways) {
+u16 doors_for(const Thresholds& thresholds, std::size_t gateways) {
   constexpr std::size_t cores_per_seat = 4;
   // That leaves room for a lost seat's in a process that may open 20,000 files.
   constexpr std::size_t connections_per_door = 12'000;
-  const std::size_t connections = gateways * ((seats + 2) / 3);  // f + 1 each
-  if (seats > 0 && connections > seats * connections_per_door)
+  const std::size_t seats = thresholds.seats();
+  const std::size_t connections = gateways * thresholds.blocking_set();
+  if (connections > seats * connections_per_door)
     return static_cast<u16>(
         std::min((connections - 1) / (seats * connections_per_door) + 1, limits::lanes_per_seat / 2));
   return seats <= 7 || available_cores() >= cores_per_seat * seats ? default_doors : 0;
 }
 
 Expected<ClusterPlan> apply(const UpOptions& options, ClusterPlan plan) {
+  const std::size_t seats = options.replicas.value_or(plan.seats.empty() ? 4 : plan.seats.size());
+  if (options.faults || seats != plan.seats.size()) plan.faults = options.faults;
+  const auto thresholds = Thresholds::of(seats, plan.faults);
+  KEELHOLD_TRY(thresholds);
   plan.doors =
-      options.doors.value_or(plan.seats.empty() ? doors_for(options.replicas.value_or(4),
+      options.doors.value_or(plan.seats.empty() ? doors_for(*thresholds,
                                                             options.gateways.value_or(plan.opening.gateways))
                                                 : plan.doors);
   if (plan.doors > limits::lanes_per_seat / 2)
     return failure("--doors: at most {}", limits::lanes_per_seat / 2);
-  if (const std::size_t seats = options.replicas.value_or(4);
-      plan.seats.empty() || (options.replicas && seats != plan.seats.size())) {
+  if (seats != plan.seats.size()) {
     auto drawn = loopback_seats(seats, plan.doors > 0);
     KEELHOLD_TRY(drawn);
     plan.seats = std::move(*drawn);
@@ -83,8 +88,11 @@ Expected<ClusterPlan> apply(const UpOptions& options, ClusterPlan plan) {
 }
 
 Expected<> check_unchanged(const ClusterPlan& made, const ClusterPlan& asked) {
+  const auto thresholds = made.thresholds();
+  KEELHOLD_TRY(thresholds);
   const std::tuple<const char*, u64, u64> fixed[] = {
       {"--replicas", made.seats.size(), asked.seats.size()},
+      {"--faults", thresholds->f(), asked.faults.value_or(thresholds->f())},
       {"--doors", made.doors, asked.doors},
       {"--accounts", made.opening.accounts, asked.opening.accounts},
       {"--gateways", made.opening.gateways, asked.opening.gateways},
@@ -203,7 +211,8 @@ Expected<> up(const UpOptions& options, Output& output) {
 Action up_command(CLI::App& command) {
   auto options = std::make_shared<UpOptions>();
   add_directory(command, options->directory);
-  add_number(command, "--replicas", options->replicas, "3f+1: 4 (the default), 7, 10, 13 or 16");
+  add_number(command, "--replicas", options->replicas, "3f+2k+1: f may be hostile, and k more down. 4 (the default), 6, 7, 8, 9, ... 16");
+  add_number(command, "--faults", options->faults, "f (the most that fit)");
   add_number(command, "--doors", options->doors,
              "Door processes for each seat; with 0 the replicas serve gateways themselves");
   add_number(command, "--accounts", options->accounts, "Accounts to open (10000)");

@@ -39,7 +39,7 @@ Expected<> check_seat_can_be_spared(const std::filesystem::path& config_file) {
   for (Seat seat = 0; seat < cluster->seats(); ++seat) {
     if (is_waiting(list, seat) || is_waiting(heard, seat)) ++waiting;
   }
-  if (waiting <= cluster->f()) return {};
+  if (waiting < cluster->blocking_set()) return {};
   return failure(
       "{} seats would be waiting for a new warden's replica, which stops the cluster for good: start this "
       "warden again once the seat that was replaced before votes",

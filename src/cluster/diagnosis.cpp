@@ -41,7 +41,7 @@ bool has_voted_for(const SeatSurvey& seat, Duration length) {
 // What the seats' voting replicas say that they have seen of each other.
 class Testimony {
  public:
-  explicit Testimony(const std::vector<SeatSurvey>& seats) : f_((seats.size() - 1) / 3) {
+  Testimony(const Thresholds& thresholds, const std::vector<SeatSurvey>& seats) : f_(thresholds.f()) {
     for (const SeatSurvey& seat : seats) {
       const ReplicaReport* voter = voter_of(seat);
       if (voter == nullptr) continue;
@@ -175,7 +175,7 @@ std::set<Seat> one_end_of_each(CutLinks cuts) {
   }
 }
 
-std::vector<MemberId> flooders_of(const std::vector<SeatSurvey>& seats) {
+std::vector<MemberId> flooders_of(const Thresholds& thresholds, const std::vector<SeatSurvey>& seats) {
   std::map<MemberId, std::set<Seat>> accusers;
   for (const SeatSurvey& seat : seats) {
     for (const EntryPoint& door : entry_points_of(seat)) {
@@ -185,17 +185,17 @@ std::vector<MemberId> flooders_of(const std::vector<SeatSurvey>& seats) {
   }
   std::vector<MemberId> flooders;
   for (const auto& [member, by] : accusers) {
-    if (by.size() > (seats.size() - 1) / 3) flooders.push_back(member);
+    if (by.size() >= thresholds.weak_quorum()) flooders.push_back(member);
   }
   return flooders;
 }
 
 }  // namespace
 
-Diagnosis diagnose(const std::vector<SeatSurvey>& seats) {
-  const Testimony testimony(seats);
-  const LossyLinks links(testimony.observers(), seats.size());
-  const int quorum = static_cast<int>(seats.size() - (seats.size() - 1) / 3);
+Diagnosis diagnose(const Thresholds& thresholds, const std::vector<SeatSurvey>& seats) {
+  const Testimony testimony(thresholds, seats);
+  const LossyLinks links(testimony.observers(), thresholds);
+  const int quorum = static_cast<int>(thresholds.quorum());
   Diagnosis found{.spare_seats = -quorum, .spare_healthy_seats = -quorum};
   for (const SeatSurvey& seat : seats) found.seats.push_back(testimony.about(seat.status.seat));
   const std::optional<Duration> usual_sync = testimony.usual(found.seats, &SeatHealth::sync);
@@ -228,7 +228,7 @@ Diagnosis diagnose(const std::vector<SeatSurvey>& seats) {
   }
   // While the cluster itself is slow, a member may be throttled for no fault of its own.
   if (found.spare_healthy_seats >= 0 && usual_sync < sync_that_throttles_all)
-    found.flooders = flooders_of(seats);
+    found.flooders = flooders_of(thresholds, seats);
   return found;
 }
 

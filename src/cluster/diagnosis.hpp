@@ -33,7 +33,7 @@ struct Diagnosis {
 };
 
 // `seats` has every seat, in order.
-Diagnosis diagnose(const std::vector<SeatSurvey>& seats);
+Diagnosis diagnose(const Thresholds& thresholds, const std::vector<SeatSurvey>& seats);
 
 // Puts each seat's alarms after those of its warden.
 void add_alarms(const Diagnosis& diagnosis, std::vector<SeatSurvey>& seats);

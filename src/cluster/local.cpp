@@ -103,7 +103,7 @@ Expected<> await_service(const ClusterDirectory& directory, const ProcessHandle&
       return seat.serving_doors() == seat.config.settings.doors;
     };
     const auto open = static_cast<std::size_t>(std::ranges::count_if(survey.seats, has_its_doors));
-    const bool serves = std::min(survey.voting(), open) > 2 * seats / 3;
+    const bool serves = std::min(survey.voting(), open) >= survey.thresholds.quorum();
     if (serves) enough = std::min(enough, clock.now() + (await_history ? history_limit : straggler_limit));
     const auto is_whole = [&](const SeatSurvey& seat) {
       return seat.is_voting() && has_its_doors(seat) && (!await_history || seat.status.history_complete);

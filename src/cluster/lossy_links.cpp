@@ -24,8 +24,8 @@ bool shows_loss(const LinkObservation& link) {
   return std::max(share(link.lost, link.sent), share(link.out_of_order, link.received)) >= min_loss;
 }
 
-LossyLinks::LossyLinks(const std::map<Seat, Observations>& observers, std::size_t seats)
-    : observers_(observers), f_((seats - 1) / 3) {}
+LossyLinks::LossyLinks(const std::map<Seat, Observations>& observers, const Thresholds& thresholds)
+    : observers_(observers), f_(thresholds.f()) {}
 
 LinkObservation LossyLinks::seen(Seat by, Seat peer) const {
   const auto found = observers_.find(by);

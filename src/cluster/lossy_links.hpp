@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/observations.hpp"
+#include "protocol/thresholds.hpp"
 #include "warden/status.hpp"
 
 namespace keelhold {
@@ -14,8 +15,8 @@ bool shows_loss(const LinkObservation& link);
 // one that the lossy links have in common.
 class LossyLinks {
  public:
-  // Each observer has a link for each of the `seats`, and outlives this.
-  LossyLinks(const std::map<Seat, Observations>& observers, std::size_t seats);
+  // Each observer has a link for each seat, and outlives this.
+  LossyLinks(const std::map<Seat, Observations>& observers, const Thresholds& thresholds);
 
   // The most that its links with f + 1 other seats lose, in their worse direction.
   std::optional<double> loss_of(Seat seat) const;

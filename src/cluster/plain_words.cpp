@@ -298,10 +298,9 @@ Lines describe_leaps(const Descent& descent) {
 
 }  // namespace
 
-Lines describe(const Descent& descent, std::size_t seats) {
+Lines describe(const Descent& descent, const Thresholds& thresholds) {
   const auto& [origin, parent, ledger, time, journal_size, journal_root, proved_size, survivors, trusted,
                accepted, flaws, renumbering] = descent;
-  const std::size_t f = (seats - 1) / 3;
   Lines lines;
   add(lines, "The ledger is recovered from cluster {}: {} entries, with root {}.", to_hex(parent),
       journal_size, to_hex(descent.found_root()));
@@ -316,11 +315,11 @@ Lines describe(const Descent& descent, std::size_t seats) {
       words_for(time));
   add(lines, "  Its balances, keys and ids have digest {}: compare that with your own `recover --examine`.",
       to_hex(descent.found_ledger()));
-  add(lines, "  Replicas' logs of {} of {} seats survived: {}.", survivors.size(), seats, survivors);
+  add(lines, "  Replicas' logs of {} of {} seats survived: {}.", survivors.size(), thresholds.seats(), survivors);
   for (const auto& [seat, kind] : flaws)
     add(lines, "  NOT {}: {}.", kind == LogFlaw::Kind::unwitnessed ? "checked" : "intact",
         to_string(LogFlaw{seat, kind}));
-  add(lines, "  Proved: the first {} entries, on which {} seats agree.", proved_size, f + 1);
+  add(lines, "  Proved: the first {} entries, on which {} seats agree.", proved_size, thresholds.weak_quorum());
   if (trusted)
     add(lines, "  Seat {} is TRUSTED: it is believed without proof, and overrules the others.", *trusted);
   if (!accepted.empty()) {
@@ -337,11 +336,11 @@ Lines describe(const Descent& descent, std::size_t seats) {
   }
   // To trust one seat is to overrule any other that is ahead of it.
   const std::vector<Seat> intact = trusted ? std::vector<Seat>{} : intact_logs(survivors, flaws);
-  if (const std::vector<Seat> witnessed = witnessed_logs(intact, flaws); witnessed.size() > 2 * f) {
+  if (const std::vector<Seat> witnessed = witnessed_logs(intact, flaws); witnessed.size() >= thresholds.quorum()) {
     add(lines,
         "  Complete: unless more than {} of seats {} were broken into or rolled back, every saved transfer "
         "is here.",
-        f, witnessed);
+        thresholds.f(), witnessed);
     return lines;
   }
   add(lines,
@@ -355,23 +354,24 @@ Lines describe(const Descent& descent, std::size_t seats) {
         "number or id is given out again.");
   if (!renumbering.is_empty())
     add(lines, "  The numbers of lost settlement windows ARE given out again. Before you pay or settle another, compare its nets with what was already paid.");
-  if (intact.size() > f) {
+  if (intact.size() >= thresholds.blocking_set()) {
     add(lines,
         "  If {} of the logs of seats {} are honest and were in use to the end, every saved transfer is "
         "here.",
-        f + 1, intact);
+        thresholds.blocking_set(), intact);
   }
   return lines;
 }
 
 Lines describe(const Cluster& cluster) {
-  const auto& [salt, seats, operators, operator_threshold, opening, max_lease, min_handover_gap, segment_bits,
+  const auto& [salt, faults, seats, operators, operator_threshold, opening, max_lease, min_handover_gap, segment_bits,
                checkpoint_blocks, checkpoint_operations, gateway_keys, clerk, descent, invented] =
       cluster.genesis();
   const auto& [accounts, gateways, institutions, balance] = opening;
   Lines lines;
   add(lines, "Cluster {} has {} seats, of which {} may be faulty.", to_hex(cluster.id()), seats.size(),
       cluster.f());
+  if (faults.f) add(lines, "Beside those, {} may be down or slow.", cluster.spares());
   add(lines, "Its salt, which ties that id to the plan and images of its founding, is {}.", to_hex(salt));
   add(lines, "It is run by any {} of these {} operators:", operator_threshold, operators.size());
   for (std::size_t index = 0; index < operators.size(); ++index)
@@ -387,7 +387,7 @@ Lines describe(const Cluster& cluster) {
   add(lines, "It opened with {} gateways, whose gateway-public-keys has sha256sum {}.", gateways,
       to_hex(gateway_keys));
   append(lines, invented ? describe(*invented, cluster) : Lines{"Its journal began empty."});
-  if (descent) append(lines, describe(*descent, seats.size()));
+  if (descent) append(lines, describe(*descent, cluster));
   if (descent && !descent->renumbering.is_empty()) append(lines, describe_leaps(*descent));
   return lines;
 }

@@ -18,6 +18,6 @@ Lines describe(const Cluster& cluster);
 // cluster, and the motion does not found it.
 Lines describe(const Motion& motion, const Cluster* known = nullptr);
 // What a recovery can and cannot vouch for.
-Lines describe(const Descent& descent, std::size_t seats);
+Lines describe(const Descent& descent, const Thresholds& thresholds);
 
 }  // namespace keelhold

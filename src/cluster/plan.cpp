@@ -70,6 +70,7 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   read("segment_bits", plan.segment_bits);
   read("door_bays", plan.door_bays);
   read("doors", plan.doors);
+  if (table->has("faults")) plan.faults = table->number<u16>("faults", 0);
   for (const char* key : retired_settings) table->size(key, 0);
   plan.history_bytes = table->size("history", 0);
   plan.created = Time(std::chrono::seconds(table->number<u32>("created", 0)));
@@ -114,6 +115,8 @@ std::string to_toml(const ClusterPlan& plan) {
     text += fmt::format("{} = {}\n", key, value);
   };
   if (plan.format > 1) write("format", plan.format);
+  if (const auto thresholds = plan.thresholds(); thresholds && thresholds->spares() > 0)
+    write("faults", thresholds->f());
   write("accounts", plan.opening.accounts);
   write("gateways", plan.opening.gateways);
   write("institutions", plan.opening.institutions);
@@ -150,9 +153,7 @@ Expected<std::vector<SeatPlan>> loopback_seats(std::size_t seats, bool has_doors
   // The largest cluster spills into the block after its own.
   static_assert(limits::seats * (1 + loopback_replica_hosts + loopback_vault_hosts + loopback_door_hosts) <
                 511);
-  if (seats < 4 || seats % 3 != 1 || seats > limits::seats) {
-    return failure("a cluster has 3f+1 replicas (4, 7, 10, ... {}), not {}", limits::seats, seats);
-  }
+  KEELHOLD_TRY(Thresholds::of(seats));
   // 127.x.y.0, keeping clear of 127.0.*, where other services listen.
   const auto block = static_cast<u32>(0x100 + random_u64() % 0xfe00);
   Address last{(127U << 24) | (block << 8), static_cast<u16>(lowest_port + random_u64() % port_choices)};

@@ -4,6 +4,7 @@
 
 #include "os/config_file.hpp"
 #include "protocol/agent_messages.hpp"
+#include "protocol/thresholds.hpp"
 
 namespace keelhold {
 
@@ -68,6 +69,11 @@ struct ClusterPlan {
   // Gets an intruder out a second or two sooner. Off, because the seat is empty meanwhile; turn it on only to
   // compare. The figures are at WardenSettings::kill_first, and in journal/successor-first.md.
   bool kill_first = false;
+
+  // How many seats may be hostile. Without it, the most that fit. It is fixed for a cluster's life.
+  std::optional<u16> faults;
+
+  Expected<Thresholds> thresholds() const { return Thresholds::of(seats.size(), faults); }
 };
 
 // Host names are looked up now, and only their addresses are kept.

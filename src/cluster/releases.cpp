@@ -49,8 +49,8 @@ std::optional<LedgerVersion> newest_version_of(const SeatSurvey& seat) {
 }
 
 Expected<> check_seats_can_run(const Survey& survey, LedgerVersion version, std::span<const Seat> ignored) {
-  if (const std::size_t f = (survey.seats.size() - 1) / 3; ignored.size() > f)
-    return failure("at most {} of the seats may be ignored, or too few might be left to vote", f);
+  if (const std::size_t most = survey.thresholds.dispensable(); ignored.size() > most)
+    return failure("at most {} of the seats may be ignored, or too few might be left to vote", most);
   for (const Seat seat : ignored) {
     if (seat >= survey.seats.size()) return failure("there is no seat {} to ignore", seat);
   }

@@ -12,10 +12,6 @@ namespace {
 
 constexpr std::size_t longest_name = 40;
 
-int faults_of(const std::vector<SeatPlan>& seats) {
-  return static_cast<int>(seats.size() - 1) / 3;
-}
-
 std::string consequence_of(const SiteLoss& loss) {
   if (loss.spare_seats > 0)
     return fmt::format("payments go on, even if {} more of the seats are down or hostile", loss.spare_seats);
@@ -49,7 +45,7 @@ Expected<> check_sites(const std::vector<SeatPlan>& seats) {
   return {};
 }
 
-std::vector<SiteLoss> site_losses(const std::vector<SeatPlan>& seats) {
+std::vector<SiteLoss> site_losses(const Thresholds& thresholds, const std::vector<SeatPlan>& seats) {
   std::map<std::string, std::vector<Seat>> sites;
   for (std::size_t seat = 0; seat < seats.size(); ++seat)
     sites[seats[seat].site].push_back(static_cast<Seat>(seat));
@@ -57,14 +53,15 @@ std::vector<SiteLoss> site_losses(const std::vector<SeatPlan>& seats) {
   std::vector<SiteLoss> losses;
   for (const auto& [site, there] : sites) {
     const auto lost = static_cast<int>(there.size());
-    losses.push_back({site, there, faults_of(seats) - lost, lost <= 2 * faults_of(seats)});
+    losses.push_back(
+        {site, there, static_cast<int>(thresholds.dispensable()) - lost, there.size() < thresholds.quorum()});
   }
   std::ranges::sort(losses, {}, [](const SiteLoss& loss) { return std::tie(loss.spare_seats, loss.site); });
   return losses;
 }
 
-std::vector<std::string> describe_sites(const std::vector<SeatPlan>& seats) {
-  const std::vector<SiteLoss> losses = site_losses(seats);
+std::vector<std::string> describe_sites(const Thresholds& thresholds, const std::vector<SeatPlan>& seats) {
+  const std::vector<SiteLoss> losses = site_losses(thresholds, seats);
   if (losses.empty())
     return {"The plan names no sites. Give each seat a `site` to learn which losses it withstands."};
   std::vector<std::string> lines;
@@ -74,7 +71,7 @@ std::vector<std::string> describe_sites(const std::vector<SeatPlan>& seats) {
   if (losses.front().spare_seats < 0) {
     lines.push_back(fmt::format(
         "To withstand the loss of any site, use four or more, with at most {} of the seats in each.",
-        faults_of(seats)));
+        thresholds.dispensable()));
   }
   return lines;
 }

@@ -16,11 +16,11 @@ void make_printable(std::string& text) {
 // Leaves out the f highest claims. With fewer than 2f + 1, the rest could all be lies. A silent warden claims
 // nothing. One that has seen no header, as before the first block, passes on the word of its voting replica.
 template <class Figure>
-std::optional<Figure> reached_by_an_honest_seat(const std::vector<SeatSurvey>& seats,
+std::optional<Figure> reached_by_an_honest_seat(const Survey& survey,
                                                 Figure WardenStatus::* figure, Figure ReplicaReport::* own) {
   std::vector<Figure> claims;
-  claims.reserve(seats.size());
-  for (const SeatSurvey& seat : seats) {
+  claims.reserve(survey.seats.size());
+  for (const SeatSurvey& seat : survey.seats) {
     if (!seat.answered) continue;
     if (seat.status.block_time != Time{}) {
       claims.push_back(seat.status.*figure);
@@ -28,9 +28,8 @@ std::optional<Figure> reached_by_an_honest_seat(const std::vector<SeatSurvey>& s
       claims.push_back(*seat.status.incumbent.replica.*own);
     }
   }
-  const std::size_t f = (seats.size() - 1) / 3;
-  if (claims.size() <= 2 * f) return {};
-  return nth_highest(std::move(claims), f + 1);
+  if (claims.size() < survey.thresholds.honest_majority()) return {};
+  return nth_highest(std::move(claims), survey.thresholds.weak_quorum());
 }
 
 }  // namespace
@@ -87,17 +86,16 @@ double seconds_between(Time earlier, Time later) {
   return in_seconds(later.time_since_epoch()) - in_seconds(earlier.time_since_epoch());
 }
 
-std::optional<LedgerReport> ledger_of(const std::vector<SeatSurvey>& seats) {
+std::optional<LedgerReport> ledger_of(const Thresholds& thresholds, const std::vector<SeatSurvey>& seats) {
   std::vector<const LedgerReport*> reports;
   for (const SeatSurvey& seat : seats) {
     if (const ReplicaReport* voter = voter_of(seat)) reports.push_back(&voter->ledger);
   }
-  const std::size_t f = (seats.size() - 1) / 3;
-  if (reports.size() <= 2 * f) return {};
+  if (reports.size() < thresholds.honest_majority()) return {};
   const auto ranked = [&]<class Figure>(Figure LedgerReport::* figure) {
     std::vector<Figure> claims;
     for (const LedgerReport* report : reports) claims.push_back(report->*figure);
-    return nth_highest(std::move(claims), f + 1);
+    return nth_highest(std::move(claims), thresholds.weak_quorum());
   };
   return LedgerReport{ranked(&LedgerReport::version),           ranked(&LedgerReport::open_window),
                       ranked(&LedgerReport::unsettled_windows), ranked(&LedgerReport::members),
@@ -109,11 +107,11 @@ std::size_t Survey::voting() const {
 }
 
 std::optional<Epoch> Survey::epoch() const {
-  return reached_by_an_honest_seat(seats, &WardenStatus::epoch, &ReplicaReport::epoch);
+  return reached_by_an_honest_seat(*this, &WardenStatus::epoch, &ReplicaReport::epoch);
 }
 
 std::optional<u64> Survey::journal_size() const {
-  return reached_by_an_honest_seat(seats, &WardenStatus::journal_size, &ReplicaReport::journal_size);
+  return reached_by_an_honest_seat(*this, &WardenStatus::journal_size, &ReplicaReport::journal_size);
 }
 
 std::optional<Seat> Survey::leader() const {
@@ -123,10 +121,9 @@ std::optional<Seat> Survey::leader() const {
     if (seat.is_voting() && report->leader < seats.size())
       claims.emplace_back(report->epoch, report->view, report->leader);
   }
-  const std::size_t f = (seats.size() - 1) / 3;
-  if (claims.size() <= f) return {};
+  if (claims.size() < thresholds.weak_quorum()) return {};
   std::ranges::sort(claims, std::greater{});
-  return std::get<Seat>(claims[f]);
+  return std::get<Seat>(claims[thresholds.f()]);
 }
 
 void Survey::add_alarms_for_old_images() {
@@ -136,7 +133,7 @@ void Survey::add_alarms_for_old_images() {
       if (host) newest[seat] = std::max(newest[seat], host->report.image_list_version);
     }
   }
-  const u64 approved = nth_highest(newest, (seats.size() - 1) / 3 + 1);
+  const u64 approved = nth_highest(newest, thresholds.weak_quorum());
   for (std::size_t seat = 0; seat < seats.size(); ++seat) {
     if (newest[seat] == 0 || newest[seat] >= approved) continue;
     seats[seat].status.alarms.push_back(
@@ -158,12 +155,12 @@ Expected<Surveyor> Surveyor::open(const ClusterDirectory& directory,
   for (Seat seat = 0; seat < cluster->seats(); ++seat) {
     wardens.push_back({(*configs)[seat].listen, warden_of(*cluster, cluster->wardens().list, seat).key});
   }
-  return Surveyor(directory, std::move(*configs), std::move(wardens), *key);
+  return Surveyor(directory, *cluster, std::move(*configs), std::move(wardens), *key);
 }
 
 Survey Surveyor::survey(Duration limit) const {
   auto answers = ask_wardens(wardens_, key_, AskStatus{}, limit);
-  Survey survey;
+  Survey survey{.thresholds = thresholds_};
   for (Seat seat = 0; seat < static_cast<Seat>(configs_.size()); ++seat) {
     auto& answer = answers[seat];
     survey.seats.push_back(

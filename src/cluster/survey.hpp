@@ -35,11 +35,12 @@ double seconds_between(Time earlier, Time later);
 
 // Each figure as 2f + 1 voting replicas or more give it, leaving out the f highest. Without the entries'
 // counts.
-std::optional<LedgerReport> ledger_of(const std::vector<SeatSurvey>& seats);
+std::optional<LedgerReport> ledger_of(const Thresholds& thresholds, const std::vector<SeatSurvey>& seats);
 
 // What the wardens say of a cluster. It is for people and tests: nothing in it is proved.
 struct Survey {
   std::vector<SeatSurvey> seats;
+  Thresholds thresholds;
 
   std::size_t voting() const;
   // No f wardens can raise these two.
@@ -66,9 +67,10 @@ class Surveyor {
   Expected<WardenStatus> order(Seat seat, const ToWarden& command, Duration limit) const;
 
  private:
-  Surveyor(ClusterDirectory directory, std::vector<WardenConfig> configs, std::vector<WardenContact> wardens,
+  Surveyor(ClusterDirectory directory, const Thresholds& thresholds, std::vector<WardenConfig> configs, std::vector<WardenContact> wardens,
            SigningKey key)
       : directory_(std::move(directory)),
+        thresholds_(thresholds),
         configs_(std::move(configs)),
         wardens_(std::move(wardens)),
         key_(key) {}
@@ -76,6 +78,7 @@ class Surveyor {
   WardenStatus last_saved(Seat seat) const;
 
   ClusterDirectory directory_;
+  Thresholds thresholds_;
   std::vector<WardenConfig> configs_;
   std::vector<WardenContact> wardens_;
   SigningKey key_;

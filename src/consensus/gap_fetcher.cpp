@@ -50,7 +50,7 @@ SeatSet GapFetcher::choose_sources(Lane::Gap& gap) {
     const auto seat = static_cast<Seat>((from + step) % seats);
     if (seat == context_.seat() || !gap.holders[seat] || gap.asked[seat]) continue;
     const bool lacks_honest_holder =
-        ((gap.asked & gap.holders) | sources).count() < context_.cluster.weak_quorum();
+        ((gap.asked & gap.holders) | sources).count() < context_.cluster.blocking_set();
     if (!(hedges && lacks_honest_holder) && !(is_due && sources.none())) break;
     sources.set(seat);
     last_holder_ = seat;

@@ -5,7 +5,8 @@
 
 namespace keelhold {
 
-void EntryRates::add(const std::vector<SeatSurvey>& seats, Duration since_last) {
+void EntryRates::add(const Thresholds& thresholds, const std::vector<SeatSurvey>& seats,
+                     Duration since_last) {
   const auto earlier = std::exchange(counts_, {});
   std::map<std::string_view, std::vector<u64>> increases;
   for (const SeatSurvey& seat : seats) {
@@ -22,10 +23,10 @@ void EntryRates::add(const std::vector<SeatSurvey>& seats, Duration since_last) 
       increases[kind].push_back(count - std::min(count, before->second.at(kind)));
   }
   rates_.clear();
-  const std::size_t f = (seats.size() - 1) / 3;
   for (const auto& [kind, claims] : increases) {
-    if (claims.size() > 2 * f && since_last > 0s)
-      rates_[kind] = static_cast<double>(nth_highest(claims, f + 1)) / in_seconds(since_last);
+    if (claims.size() >= thresholds.honest_majority() && since_last > 0s)
+      rates_[kind] =
+          static_cast<double>(nth_highest(claims, thresholds.weak_quorum())) / in_seconds(since_last);
   }
 }
 

@@ -9,7 +9,7 @@ namespace keelhold {
 // How many entries of each kind the ledger writes, from the replicas' own counts.
 class EntryRates {
  public:
-  void add(const std::vector<SeatSurvey>& seats, Duration since_last);
+  void add(const Thresholds& thresholds, const std::vector<SeatSurvey>& seats, Duration since_last);
 
   // A second, by the feed's name for the kind, or "declined". Of 2f + 1 seats' figures or more, the f highest
   // are left out. Empty with fewer.

@@ -13,7 +13,7 @@ namespace {
 constexpr std::string_view alarm_help = "An alarm that is raised";
 
 void add_cluster(const Overview& overview, MetricsPage& page) {
-  page.gauge("keelhold_tolerated_faults", "f, of the 3f+1 seats", {}, overview.cluster().f());
+  page.gauge("keelhold_tolerated_faults", "f: how many seats may be hostile", {}, overview.cluster().f());
   page.counter("keelhold_view_changes_total", "Leaders deposed since this console started", {},
                overview.view_changes());
   page.gauge("keelhold_stalled_seconds", "For how long f+1 doors have each left a request unanswered", {},
@@ -66,7 +66,7 @@ void add_diagnosis(const Diagnosis& diagnosis, MetricsPage& page) {
 void add_ledger(const Overview& overview, MetricsPage& page) {
   for (const auto& [kind, rate] : overview.entry_rates().rates())
     page.gauge("keelhold_entry_rate", "Entries in the last second", {{"kind", std::string(kind)}}, rate);
-  const std::optional<LedgerReport> ledger = ledger_of(overview.seats());
+  const std::optional<LedgerReport> ledger = ledger_of(overview.cluster(), overview.seats());
   if (!ledger) return;
   page.gauge("keelhold_ledger_version", "The version that the operators have set", {}, ledger->version);
   page.gauge("keelhold_open_window", "The number of the settlement window that is open", {},
@@ -203,7 +203,7 @@ class SeatMetrics {
     page_.gauge("keelhold_replica_missing_block",
                 "Whether it has waited 5 s for a decided block or its batches", seat,
                 report.disk.missing_block.has_value());
-    page_.gauge("keelhold_replica_unsafe_segments", "Sealed segments that 2f+1 vaults do not hold yet", seat,
+    page_.gauge("keelhold_replica_unsafe_segments", "Sealed segments that a quorum of vaults does not hold yet", seat,
                 report.archive.sealed - std::min(report.archive.safe_below, report.archive.sealed));
   }
 

@@ -56,9 +56,9 @@ void Overview::add(Survey survey, Time asked) {
   const Duration elapsed = asked - std::exchange(time_, asked);
   seats_ = std::move(survey.seats);
   for (SeatSurvey& seat : seats_) tame(seat);
-  diagnosis_ = diagnose(seats_);
+  diagnosis_ = diagnose(cluster_, seats_);
   add_alarms(diagnosis_, seats_);
-  entry_rates_.add(seats_, elapsed);
+  entry_rates_.add(cluster_, seats_, elapsed);
   points_.push_back({asked, follow_progress(elapsed), ranked_p99()});
   for (const SeatSurvey& seat : seats_) follow_stages(seat);
   for (const SeatSurvey& seat : seats_) follow_evidence(seat);
@@ -83,7 +83,7 @@ std::optional<double> Overview::follow_progress(Duration elapsed) {
   }
   const std::optional<Progress> before = std::exchange(progress_, std::nullopt);
   // With fewer than 2f + 1, the f lowest could be lies, and one of them would have rank f + 1.
-  if (sizes.size() < cluster_.quorum()) return {};
+  if (sizes.size() < cluster_.honest_majority()) return {};
   const std::size_t rank = cluster_.weak_quorum();
   progress_ = {nth_highest(epochs, rank), nth_highest(sizes, rank), nth_highest(times, rank)};
   if (!before || elapsed <= 0s) return {};
@@ -148,7 +148,7 @@ std::optional<Duration> Overview::ranked_p99() const {
     }
     if (slowest) doors.push_back(*slowest);
   }
-  if (doors.size() < cluster_.quorum()) return {};
+  if (doors.size() < cluster_.honest_majority()) return {};
   return nth_highest(doors, cluster_.weak_quorum());
 }
 

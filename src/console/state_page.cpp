@@ -88,13 +88,14 @@ Page state_page(const Overview& overview) {
   const auto& progress = overview.progress();
   Json all{{"cluster", to_hex(overview.cluster().id())},
            {"f", overview.cluster().f()},
+           {"quorum", overview.cluster().quorum()},
            {"time", unix_seconds(overview.time())},
            {"period_s", in_seconds(overview.seats().front().config.settings.period)},
            {"stalled_s", tenths(in_seconds(overview.stalled_for()))},
            {"epoch", progress ? Json(progress->epoch.value) : Json()},
            {"journal_size", progress ? Json(progress->journal_size) : Json()},
            {"leader", overview.leadership() ? Json(overview.leadership()->leader) : Json()},
-           {"ledger", describe_ledger(ledger_of(overview.seats()))},
+           {"ledger", describe_ledger(ledger_of(overview.cluster(), overview.seats()))},
            {"entry_rates", Json::object()}};
   all.update(describe_health(overview.diagnosis()));
   for (const auto& [kind, rate] : overview.entry_rates().rates())

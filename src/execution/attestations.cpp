@@ -78,7 +78,7 @@ std::vector<std::optional<Attestations::Seen>*> Attestations::agreeing_with(cons
     const Lease& lease = (*seen)->endorsement.lease;
     return !is_live(cluster, lease, now - 2 * limits::clock_skew) || lease.terms.expires < now + lease_margin;
   };
-  if (agreeing.size() < 2 * process_.cluster.f()) std::erase_if(agreeing, is_doubtful);
+  if (agreeing.size() + 1 < process_.cluster.honest_majority()) std::erase_if(agreeing, is_doubtful);
   if (agreeing.size() < process_.cluster.f()) return {};
   std::ranges::sort(agreeing, std::greater{}, [&](const auto* seen) {
     const Endorsement& endorsement = (*seen)->endorsement;

@@ -75,7 +75,7 @@ constexpr ReplicaPhase highest(ReplicaPhase /*phase*/) {
 // What a replica's archive says of the sealed segments in its state.
 struct ArchiveReport {
   SegmentNumber sealed = 0;
-  SegmentNumber safe_below = 0;  // 2f + 1 seats' stores have held these
+  SegmentNumber safe_below = 0;  // a quorum of stores have held these
   // Every sealed segment from `safe_below` on is synced on this disk, so a predecessor's may be wiped.
   bool holds_the_rest = false;
   Since<4, bool> is_full;  // it keeps more unsafe history than its grant allows, and refuses transfers

@@ -60,7 +60,7 @@ struct FetchRegistryPage {
 struct ClusterNews {
   SignedWardenList wardens;
   // The next two are only for a door of the replica's own seat.
-  Duration quorum_delay{};   // to reach 2f + 1 replicas, have them sync, and hear back
+  Duration quorum_delay{};   // to reach a quorum, have them sync, and hear back
   std::vector<Lease> doors;  // that the replica has links to
   bool is_full = false;      // of history that too few vaults hold
 };

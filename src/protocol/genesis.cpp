@@ -12,8 +12,27 @@ namespace {
 constexpr Duration handover_gap_max = 10s;
 // What follows a Descent is an optional, so it begins with 0 or 1.
 constexpr u8 renumbering_tag = 2;
+// No count of seats begins with this byte.
+constexpr u8 faults_tag = 0xff;
+static_assert(limits::seats < faults_tag);
 
 }  // namespace
+
+StatedFaults StatedFaults::of(const Thresholds& thresholds) {
+  if (thresholds.spares() == 0) return {};
+  return {static_cast<u8>(thresholds.f())};
+}
+
+Bytes StatedFaults::encoding() const {
+  return f ? Bytes{faults_tag, *f} : Bytes{};
+}
+
+bool StatedFaults::decode_from(codec::Reader& reader) {
+  f.reset();
+  if (reader.at_end() || reader.rest().front() != faults_tag) return true;
+  u8 tag = 0;
+  return reader.read(tag) && reader.read(f.emplace());
+}
 
 Bytes Renumbering::encoding() const {
   if (is_empty()) return {};
@@ -36,14 +55,14 @@ std::string to_string(const Address& address) {
   return fmt::format("{}:{}", ip_to_string(address.ip), address.port);
 }
 
-Cluster::Cluster(Genesis genesis)
-    : genesis_(std::move(genesis)), id_(digest_of(genesis_)), hosts_(genesis_.seats) {}
+Cluster::Cluster(Genesis genesis, const Thresholds& thresholds)
+    : Thresholds(thresholds), genesis_(std::move(genesis)), id_(digest_of(genesis_)), hosts_(genesis_.seats) {}
 
 Expected<Cluster> Cluster::from(Genesis genesis, SignedWardenList wardens) {
-  const std::size_t seats = genesis.seats.size();
-  if (seats < 4 || seats % 3 != 1 || seats > limits::seats) {
-    return failure("a cluster has 3f+1 replicas (4, 7, 10, ... {}), not {}", limits::seats, seats);
-  }
+  const auto thresholds = Thresholds::of(genesis.seats.size(), genesis.faults.f);
+  KEELHOLD_TRY(thresholds);
+  if (genesis.faults.f != StatedFaults::of(*thresholds).f)
+    return failure("a genesis states f if, and only if, the cluster has more than 3f+1 replicas");
   const std::set<PublicKey> operators(genesis.operators.begin(), genesis.operators.end());
   if (operators.size() != genesis.operators.size()) return failure("two operators have the same key");
   if (genesis.operator_threshold == 0 || genesis.operator_threshold > operators.size()) {
@@ -74,7 +93,7 @@ Expected<Cluster> Cluster::from(Genesis genesis, SignedWardenList wardens) {
     return failure("a recovery cannot prove more entries than it has");
   if (genesis.descent && !genesis.descent->renumbering.positions.is_sound(genesis.descent->journal_size))
     return failure("a recovery's positions must rise");
-  Cluster cluster(std::move(genesis));
+  Cluster cluster(std::move(genesis), *thresholds);
   if (!is_authentic(cluster, wardens))
     return failure("the list of wardens is not signed by this cluster's operators");
   cluster.wardens_ = std::move(wardens);

@@ -7,6 +7,7 @@
 #include "base/time.hpp"
 #include "protocol/clearing.hpp"
 #include "protocol/numbering.hpp"
+#include "protocol/thresholds.hpp"
 #include "protocol/wardens.hpp"
 
 namespace keelhold {
@@ -141,11 +142,23 @@ struct Descent {
   const Digest& found_ledger() const { return renumbering.is_empty() ? ledger : renumbering.ledger; }
 };
 
+// The f of a cluster with spare seats. One of 3f + 1 seats states none, which takes no bytes. A release that
+// knows no spares reads these bytes as an absurd number of seats, so it cannot work out a wrong f.
+struct StatedFaults {
+  std::optional<u8> f;
+
+  static StatedFaults of(const Thresholds& thresholds);
+
+  Bytes encoding() const;
+  bool decode_from(codec::Reader& reader);
+};
+
 // The root of all trust. The genesis file is this value's canonical encoding.
 struct Genesis {
   static constexpr std::string_view domain = "keelhold/genesis/1";
 
   Digest salt{};
+  StatedFaults faults;
   std::vector<SeatCharter> seats;
   std::vector<PublicKey> operators;
   u16 operator_threshold = 0;
@@ -164,7 +177,7 @@ struct Genesis {
 };
 
 // A genesis that has been checked, and what follows from it. Immutable, so any thread may use it.
-class Cluster {
+class Cluster : public Thresholds {
  public:
   static Expected<Cluster> from(Genesis genesis, SignedWardenList wardens = {});
 
@@ -179,12 +192,7 @@ class Cluster {
   // The same, but the seat also has a replica host, or a door's bay, at these addresses.
   Cluster with_host(Seat seat, const HostAddresses& addresses, bool is_door) &&;
 
-  Seat seats() const { return static_cast<Seat>(genesis_.seats.size()); }
-  std::size_t f() const { return (genesis_.seats.size() - 1) / 3; }
-  // f + 1 seats include an honest one.
-  std::size_t weak_quorum() const { return f() + 1; }
-  // Two sets of 2f + 1 seats share an honest one.
-  std::size_t quorum() const { return 2 * f() + 1; }
+  const Thresholds& thresholds() const { return *this; }
   u64 segment_entries() const { return u64{1} << genesis_.segment_bits; }
   // The journal's entries below this position are no gateway's payments.
   u64 invented_entries() const {
@@ -206,7 +214,7 @@ class Cluster {
   bool verify(const PublicKey& key, const Digest& subject, const Signature& signature) const;
 
  private:
-  explicit Cluster(Genesis genesis);
+  Cluster(Genesis genesis, const Thresholds& thresholds);
 
   std::array<u8, 64> signed_bytes(const Digest& subject) const;
 

@@ -21,7 +21,7 @@ struct SegmentRange {
 
 struct VaultHoldings {
   // The sender has read these segments back from its store, with the pages that they close, and the store's
-  // writer has confirmed a later sync. One range begins where 2f + 1 seats' replicas call the journal safe,
+  // writer has confirmed a later sync. One range begins where a quorum of replicas call the journal safe,
   // and the other where f + 1 do.
   SegmentRange confirmed;
   SegmentRange also_confirmed;

@@ -9,7 +9,7 @@ namespace {
 // A quorum of view changes, each with a full pipeline of locks, each on a block that uses every lane. Nothing
 // is encoded in more bytes than it takes in memory.
 constexpr std::size_t longest_new_view_bytes(std::size_t seats) {
-  const std::size_t quorum = seats - seats / 3;
+  const std::size_t quorum = Thresholds::max_quorum(seats);
   const std::size_t endorsement = sizeof(Endorsement) + limits::warden_list_bytes;
   const std::size_t lock = sizeof(Lock) + seats * limits::lanes_per_seat * sizeof(Tip) + quorum * endorsement;
   return sizeof(NewView) + quorum * (sizeof(ViewChange) + endorsement + limits::pipeline_depth * lock);

@@ -77,7 +77,7 @@ struct Commit {
   Ballot ballot;
 };
 
-// PBFT's prepared certificate: 2f + 1 prepare votes.
+// PBFT's prepared certificate: a quorum of prepare votes.
 struct Lock {
   View view;
   Block block;
@@ -113,7 +113,7 @@ struct Progress {
   Height decided;
 };
 
-// Shows the leader that 2f + 1 seats list batches which it has not proposed.
+// Shows the leader that a quorum lists batches which it has not proposed.
 struct Reminder {
   Epoch epoch;
   std::vector<SharedSummary> summaries;

@@ -18,9 +18,9 @@ enum class Stage : u8 {
   acknowledge,      // until a summary lists the batch
   batch_sync,       // until it is on disk
   propose,          // until this replica proposes or prepares a block with it
-  lock,             // until 2f + 1 prepare votes are checked
+  lock,             // until a quorum of prepare votes are checked
   lock_sync,        // until the lock is on disk, and the commit vote sent
-  decide,           // until 2f + 1 commit votes have come
+  decide,           // until a quorum of commit votes have come
   execute_queue,    // until earlier blocks are executed, and all of the block's batches are at hand
   execute,          // until the results are sent
   door_reply,       // until the door has checked the results and answered

@@ -47,7 +47,7 @@ struct VaultReport {
   u64 scrubbed = 0;  // segments that this process has proved against the attested root, in the scrub
   // Up to max_listed of each.
   std::vector<NodeId> damaged;  // in this store, and not repaired yet
-  std::vector<NodeId> lost;     // neither this store nor 2f other seats can make them whole
+  std::vector<NodeId> lost;     // neither this store nor the rest of a quorum can make them whole
   StoreTrouble trouble = StoreTrouble::none;
   Census census = Census::stalled;
   SegmentNumber counted_below = 0;

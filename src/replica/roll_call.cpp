@@ -74,9 +74,9 @@ std::optional<View> RollCall::earliest_view() const {
     if (!member.first) earliest.reset();
     if (earliest && member.first) earliest = std::max(*earliest, *member.first + 1);
   }
-  if (sure.size() < process_.cluster.weak_quorum()) return earliest;
+  if (sure.size() < process_.cluster.blocking_set()) return earliest;
   std::ranges::sort(sure);
-  const View by_sure = sure[process_.cluster.f()];
+  const View by_sure = sure[process_.cluster.blocking_set() - 1];
   return std::min(by_sure, earliest.value_or(by_sure));
 }
 
@@ -115,7 +115,7 @@ std::optional<std::vector<Lock>> RollCall::outcome(View view, const BlockChain& 
       sure += member.first_sure && *member.first_sure < view ? 1 : 0;
     }
   }
-  if (answered < others_.size() && sure < process_.cluster.weak_quorum()) return std::nullopt;
+  if (answered < others_.size() && sure < process_.cluster.blocking_set()) return std::nullopt;
   if (!covers_own(locks, executed.height)) return std::nullopt;
 
   std::vector<Lock> added;

@@ -226,7 +226,7 @@ SeatSet BatchFetcher::asked_for_front() const {
 
 void BatchFetcher::hedge_front(Height peers_executed) {
   if (!leads_ || missing_since_ == never || process_.now() < retry_at_ || asked_for_front().none()) return;
-  while (asked_for_front().count() < process_.cluster.weak_quorum()) {
+  while (asked_for_front().count() < process_.cluster.blocking_set()) {
     if (!ask({front(), front() + limits::contents_reply_bytes}, peers_executed)) return;
   }
 }

@@ -123,7 +123,7 @@ bool ClockCheck::confirms(Time now) const {
   for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
     if (confirms(reading_of(seat, now))) ++agreeing;
   }
-  return agreeing >= 2 * cluster_.f();
+  return agreeing >= cluster_.quorum() - 1;
 }
 
 bool ClockCheck::is_announced(Time now) const {
@@ -133,7 +133,7 @@ bool ClockCheck::is_announced(Time now) const {
     const Reading* reading = reading_of(seat, now);
     if (reading != nullptr && warden_of(cluster_, reading->saved, seat_) == own) ++saved;
   }
-  return saved >= 2 * cluster_.f();
+  return saved >= cluster_.quorum() - 1;
 }
 
 // Over the median of 2f + 1 clocks or more, its own among them. No f of them can move that beyond the others.
@@ -142,7 +142,7 @@ std::optional<Duration> ClockCheck::lead(Time now) const {
   for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
     if (const Reading* reading = reading_of(seat, now)) leads.push_back(reading->lead());
   }
-  if (leads.size() < cluster_.quorum()) return std::nullopt;
+  if (leads.size() < cluster_.honest_majority()) return std::nullopt;
   const std::size_t count = leads.size();
   // Of two middle values, the one that is nearer to its own.
   return std::clamp<Duration>(0s, nth_highest(leads, count / 2 + 1), nth_highest(leads, (count + 1) / 2));
@@ -171,7 +171,7 @@ void ClockCheck::describe(WardenStatus& status) const {
   status.alarms.push_back(
       {"clock_unconfirmed",
        fmt::format("no lease is signed until {} other wardens agree with this one's clock: {}",
-                   2 * cluster_.f(), fmt::join(reasons, ", "))});
+                   cluster_.quorum() - 1, fmt::join(reasons, ", "))});
 }
 
 std::string describe_lead(Duration lead) {

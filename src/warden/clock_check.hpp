@@ -15,15 +15,15 @@ namespace keelhold {
 // Compares a warden's clock with the other wardens'.
 //
 // A warden whose clock is ahead would sign leases that come alive later, and one whose clock is behind would
-// believe keys whose leases have ended. So it signs, believes and wipes nothing unless 2f others agree with
-// its clock. Any 2f will do, so f wardens that are down or lie stop nothing. With f, the hostile ones alone
+// believe keys whose leases have ended. So it signs, believes and wipes nothing unless the rest of a quorum agree with
+// its clock. Any will do, so wardens that are down or lie stop nothing. With f, the hostile ones alone
 // could confirm a wrong clock.
 //
-// The same 2f make sure that its leases tell of every replaced warden. Each answers with the list of wardens
-// that it has saved, and counts only if this warden's leases carry that news. So once 2f + 1 seats have saved
+// The same wardens make sure that its leases tell of every replaced warden. Each answers with the list of wardens
+// that it has saved, and counts only if this warden's leases carry that news. So once a quorum has saved
 // a replacement, no lease is signed without it.
 //
-// They also say where their replica hosts are. So whoever gets a lease can be told where 2f + 1 seats are,
+// They also say where their replica hosts are. So whoever gets a lease can be told where a quorum of seats is,
 // even if no address in the genesis file is still in use.
 class ClockCheck {
  public:
@@ -56,7 +56,7 @@ class ClockCheck {
 
   // `now` is what the warden's clock has just shown.
   bool confirms(Time now) const;
-  // 2f others have saved this warden's appointment.
+  // The rest of a quorum have saved this warden's appointment.
   bool is_announced(Time now) const;
   // Of every seat, as its present warden last said.
   std::vector<AddedHost> added_hosts() const;

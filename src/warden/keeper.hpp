@@ -17,7 +17,7 @@ class Keeper {
         pool_(pool),
         watch_(watch),
         schedule_(settings, cluster.seats()),
-        faults_(cluster.f()),
+        thresholds_(cluster.thresholds()),
         charter_(cluster.genesis().seats.at(settings.seat)) {}
 
  protected:
@@ -54,7 +54,7 @@ class Keeper {
   Pool& pool_;
   RosterWatch& watch_;
   const Schedule schedule_;
-  const std::size_t faults_;  // f
+  const Thresholds thresholds_;
   const SeatCharter& charter_;
 };
 

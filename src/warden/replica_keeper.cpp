@@ -33,12 +33,12 @@ bool lacks_two_witnesses(const ReplicaReport& report, std::initializer_list<Witn
 }
 
 // Too few seats answer the replica, or one answers so late that what it lacks may be on its way.
-bool awaits_peers(const Observations& seen, std::size_t faults) {
+bool awaits_peers(const Observations& seen, const Thresholds& thresholds) {
   constexpr Duration prompt = 2s;
   const auto is_slow = [&](const PeerObservation& peer) { return peer.round_trip > prompt; };
   const auto is_heard = [&](const PeerObservation& peer) { return peer.silent_for < prompt; };
   return std::ranges::any_of(seen.peers, is_slow) ||
-         std::cmp_less(std::ranges::count_if(seen.peers, is_heard), 2 * faults);
+         std::cmp_less(std::ranges::count_if(seen.peers, is_heard), thresholds.quorum() - 1);
 }
 
 }  // namespace
@@ -513,7 +513,7 @@ bool ReplicaKeeper::awaits_roster() const {
 bool ReplicaKeeper::claims_standstill() const {
   const ReplicaDisk* incumbent = state_.replica(state_.seated);
   const ReplicaReport* report = incumbent != nullptr ? pool_.replica_report(incumbent->disk) : nullptr;
-  return report != nullptr && (report->disk.unfit_seats > faults_ || report->disk.missing_block);
+  return report != nullptr && (report->disk.unfit_seats >= thresholds_.blocking_set() || report->disk.missing_block);
 }
 
 // The replica may lie. A cluster that has stopped orders no read, and one that is merely idle does.
@@ -661,7 +661,7 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
         alarm("disk_damaged",
               fmt::format("{} of the replica's files are damaged or unreadable", disk.bad_files));
       describe_witnesses(disk, status.alarms);
-      const bool may_be_slow = awaits_peers(report->observations, faults_) && !is_more_than_slow;
+      const bool may_be_slow = awaits_peers(report->observations, thresholds_) && !is_more_than_slow;
       if (disk.missing_block && has_stood_still && !may_be_slow) {
         alarm("batches_lost",
               fmt::format("the cluster has stopped: no replica that answers has all of block {}, or "
@@ -669,11 +669,11 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
                           "disk back, or run `keelhold recover` on all seats' disks",
                           *disk.missing_block));
       }
-      if (disk.unfit_seats > faults_ && has_stood_still) {
+      if (disk.unfit_seats >= thresholds_.blocking_set() && has_stood_still) {
         alarm("votes_lost",
               fmt::format("the cluster has stopped: {} seats have lost votes, and it bears {}. Wipe nothing, "
                           "and put a true disk back, or run `keelhold recover` on all seats' disks",
-                          disk.unfit_seats, faults_));
+                          disk.unfit_seats, thresholds_.dispensable()));
       }
     }
   }

@@ -169,12 +169,12 @@ struct Warden::Parts {
     for (Seat seat = 0; seat < cluster.seats(); ++seat) {
       if (watch.verifier().warden(seat).term > term_of(watch.header()->roster[seat])) ++waiting;
     }
-    if (waiting > cluster.f()) {
+    if (waiting >= cluster.blocking_set()) {
       alarms.push_back(
           {"too_many_wardens_replaced",
            fmt::format("the cluster has stopped: {} seats wait for a new warden's replica, and it "
                        "bears {}: if that lasts, see `keelhold recover`",
-                       waiting, cluster.f())});
+                       waiting, cluster.dispensable())});
     }
   }
 

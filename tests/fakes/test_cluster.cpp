@@ -24,7 +24,8 @@ std::vector<PublicKey> opening_keys(const Opening& opening) {
 }
 
 Cluster make_cluster(const ClusterShape& shape) {
-  Genesis genesis{.operator_threshold = shape.operator_threshold,
+  Genesis genesis{.faults = StatedFaults::of(shape.thresholds()),
+                  .operator_threshold = shape.operator_threshold,
                   .opening = shape.opening,
                   .max_lease = shape.max_lease,
                   .min_handover_gap = shape.min_handover_gap,

@@ -22,6 +22,9 @@ struct ClusterShape {
   u16 door_hosts = 0;  // of each seat, with one bay each
   u64 remembered_calls = limits::remembered_calls;
   LedgerVersion opening_version = newest_ledger_version;
+  std::optional<std::size_t> faults;  // by default the most that fit
+
+  Thresholds thresholds() const { return Thresholds::of(seats, faults).value(); }
 };
 
 // The same name and number always give the same key.

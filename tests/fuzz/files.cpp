@@ -96,12 +96,13 @@ void run_genesis(ByteView input) {
   const auto checked =
       decode<Genesis>(input).and_then([](const Genesis& genesis) { return Cluster::from(genesis); });
   if (!checked) return;
-  KEELHOLD_ASSERT(checked->seats() == 3 * checked->f() + 1);
+  KEELHOLD_ASSERT(checked->seats() == 3 * checked->f() + 2 * checked->spares() + 1);
   KEELHOLD_ASSERT(TreeShape(*checked).chunks() > 0);
 }
 
 std::vector<Bytes> genesis_examples() {
-  return {encode(cluster().genesis()), encode(TestCluster({.seats = 7}).cluster().genesis())};
+  return {encode(cluster().genesis()), encode(TestCluster({.seats = 7}).cluster().genesis()),
+ encode(TestCluster({.seats = 8}).cluster().genesis())};
 }
 
 void run_log(ByteView input) {

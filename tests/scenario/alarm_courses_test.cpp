@@ -18,7 +18,7 @@ class ClusterAlarms : public StoreScenario {
       seats[seat].answered = machines(seat).warden() != nullptr;
       seats[seat].status = seats[seat].answered ? status(seat) : WardenStatus{.seat = seat};
     }
-    add_alarms(diagnose(seats), seats);
+    add_alarms(diagnose(stage().cluster(), seats), seats);
     return seats[1].status.alarms;
   }
 

@@ -97,7 +97,7 @@ TEST(OverlongNewViewPlans, AreRefused) {
     const auto cluster = Cluster::from(genesis);
     ASSERT_FALSE(cluster);
     EXPECT_EQ(cluster.error().message,
-              fmt::format("a cluster has 3f+1 replicas (4, 7, 10, ... 16), not {}", seats));
+              fmt::format("a cluster has 3f+2k+1 replicas (4, or 6 to 16), not {}", seats));
   }
 }
 

@@ -102,7 +102,7 @@ void AgreementWatch::count_vote(const Lease& sender, const Ballot& ballot, Seats
 }
 
 bool AgreementWatch::is_quorum(Seats seats) const {
-  return 3 * seats.count() > 2U * stage_.cluster().seats();
+  return 2 * seats.count() > stage_.cluster().seats() + stage_.cluster().f();
 }
 
 void AgreementWatch::on_attestation(const Lease& sender, const BlockHeader& header) {

@@ -26,7 +26,7 @@ void draw_warden_thief(u64 seed, Plan& plan) {
   Random random(seed ^ seed_salt);
   if (plan.break_ins > 0 || plan.is_siege || !random.percent(percent_of_seeds)) return;
   plan.shape.seats = random.percent(88) ? 4 : 7;
-  plan.warden_thefts = random.between(1, (plan.shape.seats - 1U) / 3);
+  plan.warden_thefts = random.between(1, plan.shape.thresholds().f());
   plan.wardens.period = Schedule::shortest_turn * plan.shape.seats;
   plan.shape.max_lease = Schedule(plan.wardens, plan.shape.seats).lease();
   plan.request_gap = 1500ms;

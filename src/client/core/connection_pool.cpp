@@ -39,8 +39,8 @@ ConnectionPool::ConnectionPool(Trust& trust, Runtime& runtime, DoorLinks& links,
     : trust_(trust),
       runtime_(runtime),
       links_(links),
-      wanted_(trust.cluster().weak_quorum()),
-      scores_(runtime, trust.cluster().seats()) {
+      wanted_(trust.cluster().blocking_set()),
+      scores_(runtime, trust.cluster()) {
   for (Seat seat = 0; seat < trust.cluster().seats(); ++seat)
     seats_.push_back({{trust.cluster().hosts_of(seat), runtime}});
   std::size_t rank = 0;

@@ -15,7 +15,7 @@ std::vector<Seat> preferred_seats(const Cluster& cluster, const PublicKey& key);
 class ConnectionPool {
  public:
   // One more is for changing over. Up to f - 1 dials that are slow to be greeted come on top.
-  static std::size_t most_connections(const Cluster& cluster) { return cluster.weak_quorum() + 1; }
+  static std::size_t most_connections(const Cluster& cluster) { return cluster.blocking_set() + 1; }
 
   ConnectionPool(Trust& trust, Runtime& runtime, DoorLinks& links, const PublicKey& own_key);
 

@@ -33,8 +33,7 @@ Duration DoorScores::timeout(std::span<const Route> routes) const {
 }
 
 void DoorScores::on_connected(Seat seat, Duration took) {
-  const auto weak_quorum = static_cast<int>((seats_.size() + 2) / 3);
-  quickest_connect_ = std::min({quickest_connect_, took, weak_quorum * guess_max});
+  quickest_connect_ = std::min({quickest_connect_, took, weak_quorum_ * guess_max});
   seats_[seat].measured = {};
 }
 

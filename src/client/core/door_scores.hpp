@@ -2,6 +2,7 @@
 
 #include "client/core/door_links.hpp"
 #include "client/core/jitter.hpp"
+#include "protocol/thresholds.hpp"
 
 namespace keelhold {
 
@@ -21,7 +22,8 @@ class DoorScores {
   // `ambiguous`: an honest door in a burst would have looked the same.
   enum class Evidence : u8 { ambiguous, clear };
 
-  DoorScores(Runtime& runtime, std::size_t seats) : runtime_(runtime), seats_(seats) {}
+  DoorScores(Runtime& runtime, const Thresholds& thresholds)
+      : runtime_(runtime), weak_quorum_(static_cast<int>(thresholds.weak_quorum())), seats_(thresholds.seats()) {}
 
   // When an answer is late. It follows from the best score, so no door can stretch it by slowing down.
   Duration timeout(std::span<const Route> routes) const;
@@ -55,6 +57,7 @@ class DoorScores {
   bool take_challenge(Seat primary, Seat challenger);
 
   Runtime& runtime_;
+  int weak_quorum_;
   std::vector<Record> seats_;
   Duration quickest_connect_ = 1s;  // the guess for a door that has answered nothing yet
   u64 ejections_ = 0;

@@ -171,7 +171,7 @@ void Queries::hand_over(DoorId door, Time sent_by) {
   send(*oldest, door, std::nullopt);
   if (std::holds_alternative<Probe>(oldest->query.question)) return;
   const Seat own = pool_.seat_of(door);
-  for (std::size_t step = 1; step <= cluster_.f(); ++step)
+  for (std::size_t step = 1; step < cluster_.blocking_set(); ++step)
     send(*oldest, door, static_cast<Seat>((own + step) % cluster_.seats()));
 }
 

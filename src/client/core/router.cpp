@@ -37,7 +37,7 @@ Router::Router(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKe
       queries_(trust.cluster(), runtime, pool_, turns_, own_key_),
       overdue_after_(max_overdue_after - own_key.public_key()[0] * max_overdue_after / 1024),
       hedge_price_(answers_per_copy * std::max<u32>(trust.cluster().f(), 1)),
-      free_hedges_(std::max<u32>(trust.cluster().f(), free_hedges_min)) {}
+      free_hedges_(std::max<u32>(trust.cluster().dispensable(), free_hedges_min)) {}
 
 void Router::submit(Request request, OnAnswer done, std::function<bool()> gives_up) {
   enqueue(std::move(request), std::move(done))->gives_up = std::move(gives_up);

@@ -57,7 +57,9 @@ void Router::start_hedge_if_late(WakeTime& wake) {
 }
 
 Duration Router::leg_gap() const {
-  return std::min<Duration>(hedge_timeout(), hedge_timeout_max / std::max<u32>(trust_.cluster().f(), 1)) / 2;
+  return std::min<Duration>(hedge_timeout(),
+                            hedge_timeout_max / std::max<u32>(trust_.cluster().dispensable(), 1)) /
+         2;
 }
 
 void Router::extend_hedge(WakeTime& wake) {

@@ -74,10 +74,9 @@ function culprits({ seats, alarms }) {
 }
 
 function health(state) {
-  const { seats, f, stalled_s, spare_seats, spare_healthy_seats } = state;
+  const { seats, quorum, stalled_s, spare_seats, spare_healthy_seats } = state;
   const named = culprits(state);
   const because = named && `: ${named}`;
-  const quorum = 2 * f + 1;
   const voting = seats.filter((seat) => seat.voting).length;
   const alarms = seats.flatMap((seat) => seat.alarms).length;
   const accused = seats.find((seat) => seat.accused);
@@ -91,7 +90,7 @@ function health(state) {
   return voting < seats.length ? ["uneasy", "Serving, short of a seat"] : ["good", "Serving"];
 }
 
-function figures({ seats, f, points, journal_size, epoch, spare_seats, spare_healthy_seats }) {
+function figures({ seats, quorum, points, journal_size, epoch, spare_seats, spare_healthy_seats }) {
   const figure = (title, value, note) =>
     html("div", "panel", html("h2", "quiet", title), html("strong", "", value), html("p", "quiet", note));
   const { rate, p99_ms } = points.at(-1);
@@ -101,7 +100,7 @@ function figures({ seats, f, points, journal_size, epoch, spare_seats, spare_hea
     figure("Transfers a second", number(rate), `${number(journal_size)} in the journal`),
     figure("Slowest 1%", p99_ms === null ? UNKNOWN : `${number(p99_ms, 1)} ms`, "from a door's receipt to its answer"),
     figure("Seats voting", `${seats.filter((seat) => seat.voting).length} of ${seats.length}`,
-      `${2 * f + 1} are needed; epoch ${number(epoch)}`),
+      `${quorum} are needed; epoch ${number(epoch)}`),
     figure("Seats to spare", spare_seats > 0 ? number(spare_seats) : "none",
       spare_seats < 0 ? "too few vote for payments to settle"
         : spare_healthy_seats < 0 ? "before payments stop; they are slowed already"

@@ -56,7 +56,7 @@ TEST_F(TwoColluders, AWitnessThatHoldsARequestAndFeignsAStallYieldsToTheThirdDoo
 
 // Stalls can leave honest seats with long records, beside which two fresh offenders look mild.
 TEST_F(TwoColluders, TheyAreNotPardonedInTurnWhileHonestSeatsStayShunned) {
-  DoorScores scores(gateway().runtime, 7);
+  DoorScores scores(gateway().runtime, Thresholds::of(7).value());
   for (const Seat seat : std::array<Seat, 8>{3, 4, 3, 4, 3, 4, 1, 2}) {
     scores.eject(seat, DoorScores::Evidence::clear);
     run_for(100ms);

@@ -16,7 +16,7 @@ class SlowDials : public testing::Test {
 
   Scheduler scheduler;
   FakeRuntime runtime{scheduler};
-  DoorScores scores{runtime, 4};
+  DoorScores scores{runtime, Thresholds()};
   std::vector<Route> routes{{.door = 1, .seat = 0}, {.door = 2, .seat = 1}};
 };
 

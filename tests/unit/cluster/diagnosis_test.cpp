@@ -35,7 +35,7 @@ struct Diagnoses : testing::TestWithParam<Seat> {
 
   std::vector<std::string> named(Seat from = 0) const {
     std::vector<std::string> all;
-    const Diagnosis found = diagnose(seats);
+    const Diagnosis found = diagnose(thresholds, seats);
     for (Seat seat = from; seat < count; ++seat) {
       for (const Alarm& alarm : found.seats[seat].alarms)
         all.push_back(fmt::format("{} {}", seat, alarm.name));
@@ -45,7 +45,8 @@ struct Diagnoses : testing::TestWithParam<Seat> {
   }
 
   Seat count = GetParam();
-  Seat f = (count - 1) / 3;
+  Thresholds thresholds = Thresholds::of(count).value();
+  Seat f = static_cast<Seat>(thresholds.f());
   std::vector<SeatSurvey> seats;
 };
 INSTANTIATE_TEST_SUITE_P(, Diagnoses, testing::Values(4, 7, 13));
@@ -61,7 +62,7 @@ TEST_P(Diagnoses, NameNobodyForDistanceOrForWhatAllSeatsShare) {
     for (Seat seat = 0; seat < count; ++seat) peer(by, seat).sync = 100ms + seat * 20ms;
   }
   EXPECT_THAT(named(), IsEmpty());
-  EXPECT_EQ(diagnose(seats).spare_healthy_seats, f);
+  EXPECT_EQ(diagnose(thresholds, seats).spare_healthy_seats, f);
 }
 
 TEST_P(Diagnoses, NameASlowDiskAndALaggardAndCountThemOutOfTheHealthy) {
@@ -70,8 +71,8 @@ TEST_P(Diagnoses, NameASlowDiskAndALaggardAndCountThemOutOfTheHealthy) {
     peer(by, 2).blocks_behind = 5110;
   }
   EXPECT_THAT(named(), ElementsAre("1 disk_slow", "2 replica_lagging"));
-  EXPECT_EQ(diagnose(seats).spare_seats, f);
-  EXPECT_EQ(diagnose(seats).spare_healthy_seats, f - 2);
+  EXPECT_EQ(diagnose(thresholds, seats).spare_seats, f);
+  EXPECT_EQ(diagnose(thresholds, seats).spare_healthy_seats, f - 2);
 }
 
 TEST_P(Diagnoses, NameStarvedSeatsAndNotThoseThatSeemSlowToThem) {
@@ -83,7 +84,7 @@ TEST_P(Diagnoses, NameStarvedSeatsAndNotThoseThatSeemSlowToThem) {
     starved.push_back(fmt::format("{} replica_starved", seat));
   }
   EXPECT_EQ(named(), starved);
-  EXPECT_EQ(diagnose(seats).spare_healthy_seats, -1);
+  EXPECT_EQ(diagnose(thresholds, seats).spare_healthy_seats, -1);
 }
 
 TEST_P(Diagnoses, DoNotHoldItsCatchingUpAgainstANewReplica) {
@@ -105,8 +106,8 @@ TEST_P(Diagnoses, NameBothEndsOfOneLossyLinkButOnlyTheSeatThatManyHaveInCommon) 
   EXPECT_THAT(named(), ElementsAre("2 link_lossy"));
   for (Seat to = 0; to < count; ++to) lose_packets(2, to);
   EXPECT_THAT(named(), ElementsAre("2 link_lossy"));
-  EXPECT_EQ(diagnose(seats).seats[2].loss, 0.01);
-  EXPECT_EQ(diagnose(seats).seats[0].loss, 0);
+  EXPECT_EQ(diagnose(thresholds, seats).seats[2].loss, 0.01);
+  EXPECT_EQ(diagnose(thresholds, seats).seats[0].loss, 0);
   // Liars cannot add their word to the lossy seat's.
   for (Seat liar = count - f; liar < count; ++liar) link(liar, 0).lost = 5000;
   EXPECT_THAT(named(), ElementsAre("2 link_lossy"));
@@ -122,7 +123,7 @@ TEST_P(Diagnoses, NameALossySeatThatDeniesItAndNoneWhosePacketsAreOnlyOvertaken)
 TEST_P(Diagnoses, CountOutASeatThatVotesUnheard) {
   for (Seat by = 0; by < count; ++by) peer(by, 1).silent_for = peer(1, by).silent_for = 6s;
   EXPECT_THAT(named(), ElementsAre("1 replica_unreached"));
-  EXPECT_EQ(diagnose(seats).spare_seats, f - 1);
+  EXPECT_EQ(diagnose(thresholds, seats).spare_seats, f - 1);
   report(1).first_vote = seats[1].status.clock - 100ms;
   EXPECT_THAT(named(), IsEmpty());
 }
@@ -130,11 +131,11 @@ TEST_P(Diagnoses, CountOutASeatThatVotesUnheard) {
 TEST_P(Diagnoses, NameACutLinkOnTheWordOfBothEndsAndCountOnlyOneOfThem) {
   peer(0, 2).silent_for = 6s;
   EXPECT_THAT(named(), IsEmpty());
-  EXPECT_EQ(diagnose(seats).spare_seats, f);
+  EXPECT_EQ(diagnose(thresholds, seats).spare_seats, f);
   peer(2, 0).silent_for = 6s;
   EXPECT_THAT(named(), ElementsAre("0 replica_unreached", "2 replica_unreached"));
-  EXPECT_EQ(diagnose(seats).spare_seats, f - 1);
-  EXPECT_EQ(diagnose(seats).spare_healthy_seats, f - 1);
+  EXPECT_EQ(diagnose(thresholds, seats).spare_seats, f - 1);
+  EXPECT_EQ(diagnose(thresholds, seats).spare_healthy_seats, f - 1);
   report(2).first_vote = seats[2].status.clock - 100ms;
   EXPECT_THAT(named(), IsEmpty());
 }
@@ -177,7 +178,7 @@ TEST_P(Diagnoses, LetFLiarsFrameNobody) {
       for (Seat by = f; by < count; ++by) peer(by, liar) = shown;
     }
     ASSERT_THAT(named(f), IsEmpty()) << trial;
-    ASSERT_GE(diagnose(seats).spare_healthy_seats, 0) << trial;
+    ASSERT_GE(diagnose(thresholds, seats).spare_healthy_seats, 0) << trial;
   }
 }
 
@@ -185,7 +186,7 @@ TEST_P(Diagnoses, LetFLiarsHideNobody) {
   const Seat slow = count - 1;
   for (Seat by = f; by < count; ++by)
     peer(by, slow) = {.round_trip = 131ms, .sync = 900ms, .blocks_behind = 9};
-  EXPECT_EQ(diagnose(seats).seats[slow].alarms.size(), 3U);
+  EXPECT_EQ(diagnose(thresholds, seats).seats[slow].alarms.size(), 3U);
 }
 
 }  // namespace

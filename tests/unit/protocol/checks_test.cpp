@@ -38,6 +38,31 @@ TEST_F(Checks, QuorumsAreRightAtEverySize) {
     EXPECT_EQ(sized.cluster().weak_quorum(), f + 1U);
     EXPECT_EQ(sized.cluster().quorum(), 2U * f + 1);
   }
+  // Seats, f, k, a quorum, and those that meet every quorum.
+  for (const auto& [seats, f, spares, quorum, blocking] : std::initializer_list<std::array<Seat, 5>>{
+           {6, 1, 1, 4, 3}, {8, 1, 2, 5, 4}, {9, 2, 1, 6, 4}, {11, 2, 2, 7, 5}, {15, 4, 1, 10, 6}}) {
+    const TestCluster sized({.seats = seats});
+    EXPECT_EQ(sized.cluster().f(), f);
+    EXPECT_EQ(sized.cluster().spares(), spares);
+    EXPECT_EQ(sized.cluster().weak_quorum(), f + 1U);
+    EXPECT_EQ(sized.cluster().quorum(), quorum);
+    EXPECT_EQ(sized.cluster().blocking_set(), blocking);
+  }
+  EXPECT_EQ(Thresholds::of(12, 1)->quorum(), 7U);
+  for (const auto& [seats, f] : {std::pair(5, 1), {8, 2}, {9, 1}, {7, 1}, {7, 0}, {6, 2}, {4, 256}})
+    EXPECT_FALSE(Thresholds::of(seats, f)) << seats << " seats, f " << f;
+}
+
+TEST_F(Checks, OnlyAGenesisWithSpareSeatsStatesF) {
+  constexpr std::size_t salt_bytes = sizeof(Digest);
+  EXPECT_EQ(encode(cluster.genesis()).at(salt_bytes), 4);
+  Genesis spare = TestCluster({.seats = 10, .faults = 1}).cluster().genesis();
+  const Bytes file = encode(spare);
+  EXPECT_EQ(Cluster::from(decode<Genesis>(file).value())->quorum(), 6U);
+  // What a reader that knows no spares takes for the number of seats.
+  EXPECT_GT(decode<u32>(ByteView(file).subspan(salt_bytes, sizeof(u32))).value(), file.size());
+  spare.faults.f = 3;
+  EXPECT_FALSE(Cluster::from(spare));
 }
 
 TEST_F(Checks, AGenesisThatWouldVoidAPromiseIsRefused) {
