@@ -24,6 +24,7 @@ KEELHOLD_COMMAND_IN(lab, demo, "Watch transfers settle through rebuilds and an a
 KEELHOLD_COMMAND(up, "Create a cluster on this machine, or start again the one in a directory")
 KEELHOLD_COMMAND(down, "Stop the cluster on this machine; its data stays")
 KEELHOLD_COMMAND(status, "Show each seat's replica, rebuilds, history and alarms")
+KEELHOLD_COMMAND(alarms, "List every alarm, with its severity and its entry in the runbook")
 KEELHOLD_COMMAND(console, "Serve a live, read-only page of the cluster, and its metrics for Prometheus")
 KEELHOLD_COMMAND(rebuild, "Bring a seat's rebuild forward")
 KEELHOLD_COMMAND(confirm_disks, "Tell a waiting seat that none of its disks was restored")

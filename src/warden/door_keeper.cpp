@@ -225,7 +225,7 @@ void DoorKeeper::describe(WardenStatus& status) const {
     status.alarms.push_back({"doors_hidden", "no door serves at an address in the genesis file"});
   for (u16 door = 0; door < settings_.doors; ++door) {
     const Processes processes = processes_of(door);
-    const auto alarm = [&](const char* name, std::string_view detail) {
+    const auto alarm = [&](AlarmName name, std::string_view detail) {
       status.alarms.push_back({name, fmt::format("door {}: {}", door, detail)});
     };
     const Health& health = health_[door];

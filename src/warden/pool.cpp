@@ -502,14 +502,14 @@ void Pool::send(const Disk& disk, const ToAgent& message, WardenLinks& links) {
 }
 
 void Pool::add_alarms(std::vector<Alarm>& alarms) const {
-  const auto raise_for_hosts = [&](const char* name, const char* what, const auto& applies) {
+  const auto raise_for_hosts = [&](AlarmName name, const char* what, const auto& applies) {
     std::vector<std::string> names;
     for (HostId host = 0; host < static_cast<HostId>(hosts_.size()); ++host) {
       if (applies(host)) names.push_back(settings_.hosts[host].name);
     }
     if (!names.empty()) alarms.push_back({name, fmt::format("{} on {}", what, fmt::join(names, ", "))});
   };
-  const auto raise_for_reports = [&](const char* name, const char* what, const auto& applies) {
+  const auto raise_for_reports = [&](AlarmName name, const char* what, const auto& applies) {
     raise_for_hosts(name, what, [&](HostId host) {
       return !is_silent(host) && hosts_[host].report && applies(host, *hosts_[host].report);
     });

@@ -635,7 +635,7 @@ std::string ReplicaKeeper::rebuild_step(const Rebuild& rebuild) const {
 
 void ReplicaKeeper::describe(WardenStatus& status) const {
   const Time now = runtime_.now();
-  const auto alarm = [&](const char* name, std::string detail) {
+  const auto alarm = [&](AlarmName name, std::string detail) {
     status.alarms.push_back({name, std::move(detail)});
   };
   const bool has_stood_still = has_stood_still_for(test_read_patience);

@@ -2,6 +2,7 @@
 
 // What a warden tells operators. Nothing acts on it.
 
+#include "warden/alarms.hpp"
 #include "warden/settings.hpp"
 
 namespace keelhold {
@@ -33,11 +34,6 @@ struct DoorStatus {
 struct HostStatus {
   HostReport report;
   Duration clock_ahead{};  // of the warden's, less the time that the report took to come
-};
-
-struct Alarm {
-  std::string name;  // one of those in docs/operator/runbook.md
-  std::string detail;
 };
 
 void add_flood_alarm(std::vector<Alarm>& alarms, IpAddress source, std::string_view victim);

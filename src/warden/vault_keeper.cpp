@@ -337,7 +337,7 @@ void VaultKeeper::describe(WardenStatus& status) const {
 }
 
 void VaultKeeper::describe_store(const VaultReport& report, WardenStatus& status) const {
-  const auto alarm = [&](const char* name, std::string_view detail) {
+  const auto alarm = [&](AlarmName name, std::string_view detail) {
     status.alarms.push_back({name, fmt::format("the store of seat {} {}", settings_.seat, detail)});
   };
   status.history_bytes = report.bytes;

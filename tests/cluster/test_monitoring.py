@@ -21,9 +21,9 @@ def metrics_in(text):
     return set(re.findall(r"\bkeelhold_\w*[a-z]\b", text))
 
 
-def alarms_in_source():
-    sources = "".join(file.read_text() for file in (ROOT / "src").rglob("*.cpp"))
-    return set(re.findall(r'(?:(?:\balarm|alarms\.push_back|raise_for_\w+)\(\s*\{?|\bAlarm\{)"(\w+)"', sources))
+def alarms(severity=None):
+    table = json.loads(run(BUILD / "bin" / "keelhold", ["alarms", "--json"], check=True).stdout)["alarms"]
+    return {alarm["name"] for alarm in table if severity in (None, alarm["severity"])}
 
 
 def test_promtool_accepts_the_rules_and_each_fires_in_a_test():
@@ -41,13 +41,13 @@ def test_each_alert_for_members_fires_in_a_test_and_names_a_real_metric():
 
 def test_the_runbook_has_an_entry_for_every_alarm_and_alert():
     entries = re.findall(r"^### (\w+)\n.", (DOCS / "runbook.md").read_text(), re.MULTILINE)
-    assert sorted(entries) == sorted(ALERTS | alarms_in_source())
+    assert sorted(entries) == sorted(ALERTS | alarms())
 
 
 def test_every_alarm_has_a_test_in_which_it_begins_and_ends():
     files = [file for pattern in ("*_test.cpp", "test_*.py") for file in (ROOT / "tests").rglob(pattern)]
     tested = {name for file in files for name in re.findall(r'\bbegins_and_ends\(\s*"(\w+)"', file.read_text())}
-    assert tested == alarms_in_source()
+    assert tested == alarms()
 
 
 def test_every_alert_has_a_test_in_which_it_fires_and_later_does_not():
@@ -60,11 +60,14 @@ def test_every_alert_has_a_test_in_which_it_fires_and_later_does_not():
     assert ended == ALERTS
 
 
-def test_the_rules_name_only_real_alarms():
+def test_the_rules_give_each_alarm_its_severity():
     matches = [names for rule in RULES for names in re.findall(r'name[=!]~"([^"]+)"', rule["expr"])]
     urgent, not_urgent, not_degraded, degraded = matches
-    assert urgent == not_urgent and set(urgent.split("|")) <= alarms_in_source()
-    assert degraded == not_degraded and set(degraded.split("|")) <= alarms_in_source()
+    assert urgent == not_urgent and degraded == not_degraded and set(degraded.split("|")) <= alarms("ticket")
+    paging = " ".join(rule["expr"] for rule in RULES if rule["labels"]["severity"] == "page")
+    if_many = set(re.findall(r'name="(\w+)"} == 1\) > keelhold_tolerated_faults', paging))
+    assert if_many == alarms("page_if_many")
+    assert (set(urgent.split("|")) | set(re.findall(r'name="(\w+)"', paging))) - if_many == alarms("page")
 
 
 def test_every_process_is_in_the_metrics_and_in_the_log(new_cluster):

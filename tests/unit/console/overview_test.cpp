@@ -172,7 +172,7 @@ TEST_F(Overviews, OneWardenSetsNoFigureOfTheStatus) {
 
 TEST(Surveys, KeepNothingThatSteersATerminalOrSpeaksForAnotherSeat) {
   SeatSurvey seat{
-      {.settings = {.seat = liar}}, true, {.seat = 0, .alarms = {{"name", "\x1b[2J\nALARM seat 2"}}}};
+      {.settings = {.seat = liar}}, true, {.seat = 0, .alarms = {{"vault_down", "\x1b[2J\nALARM seat 2"}}}};
   seat.vet();
   EXPECT_EQ(seat.status.seat, liar);
   EXPECT_EQ(seat.status.alarms[0].detail, "?[2J?ALARM seat 2");
@@ -189,7 +189,7 @@ TEST_F(Overviews, AWardenCanNeitherSpeakForAnotherSeatNorSwellThePages) {
       status.hosts.resize(9999);
       status.vaults.resize(9999, {.place = {9999}, .vault = VaultReport{}});
       for (int count = 0; count < 9999; ++count) {
-        status.alarms.push_back({fmt::format("{}-{}", second, count), std::string(1 * kib, 'x')});
+        status.alarms.emplace_back(Alarm("vault_down", std::string(1 * kib, 'x'))).name = fmt::format("{}-{}", second, count);
       }
     });
   }
@@ -207,7 +207,7 @@ TEST_F(Overviews, AWardenCannotCrowdOutTheEventsOfOtherSeats) {
     pass_a_second([&](Survey& survey) {
       WardenStatus& status = survey.seats[liar].status;
       status.incumbent.incarnation = {second + 2};
-      for (int count = 0; count < 50; ++count) status.alarms.push_back({fmt::format("{}-{}", second, count)});
+      for (int count = 0; count < 50; ++count) status.alarms.emplace_back().name = fmt::format("{}-{}", second, count);
     });
   }
   EXPECT_EQ(overview.events().front().text, "raises vault_down: disk full");
