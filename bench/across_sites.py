@@ -33,6 +33,7 @@ from suite.waits import Waits
 from trial import check
 
 from harness import KEELHOLD, Cluster, Process, Row, Shape, keelhold, wait_until  # type: ignore[import]
+from harness.trouble import TroubledCluster  # type: ignore[import]
 from storm.network import own_network  # type: ignore[import]
 
 STEP_S = 5
@@ -50,7 +51,8 @@ Readings = dict[int, dict[str, float]]
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False)
     parser.add_argument("--layout", type=Layout.parse, default="2:5,2:10,2:15,1:10", metavar="SEATS:MS,...",
-                        help="each site's seats, and the delay to and from it (default: %(default)s)")
+                        help="each site's seats, and its delay from the gateways, one way. Between two sites it is the mean of theirs "
+                             "(default: %(default)s)")
     parser.add_argument("--hostile", metavar="N,N", help="by default f seats: 0, 2, 4 and so on")
     parser.add_argument("--trigger", default="attack:silent", help=TRIGGERS)
     parser.add_argument("--at", type=int, default=20, metavar="SECONDS")
@@ -74,7 +76,7 @@ def parse_options() -> argparse.Namespace:
     options, for_up = parser.parse_known_args()
     options.up = for_up
     options.gateways = options.gateways or options.rate // 2
-    if not (ROOT / "build/bin/keelhold-delay").exists():
+    if not (ROOT / "build/tests/libown_address.so").exists():
         parser.error("run `cmake --build build --target keelhold-check keelhold-delay` first")
     if len(os.sched_getaffinity(0)) < options.cores or options.cores < 2:
         parser.error(f"--cores must be from 2 to the {len(os.sched_getaffinity(0))} that this may use")
@@ -172,13 +174,13 @@ def offer_load(cluster: Cluster, options: argparse.Namespace, cores: list[int], 
     program = options.gateways_build / "bin/keelhold" if options.gateways_build else KEELHOLD
     command = ["taskset", "-c", ",".join(map(str, own_cores)), program, "bench", "--dir", cluster.dir, "--json", "--timeline", timeline,
                "--record", cluster.home / "record", f"--threads={len(own_cores)}", *load_flags(cluster, options)]
-    agents = [Process.of(host["agent_pid"]) for seat in status["seats"] for host in seat["hosts"]] if options.stall_gap else []
+    agents = [Process.of(host["agent_pid"]) for seat in status["seats"] for host in seat["hosts"]]
     script: Any = Script(cluster, options.gateways)  # type: ignore[no-untyped-call]
     with log.open("w") as errors, subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors) as bench, ThreadPoolExecutor(1) as pool:
         try:
-            roots = [Process.of(pid) for pid in (status["supervisor_pid"], bench.pid, *relays)]
+            roots = [*agents, *map(Process.of, (bench.pid, *relays, *(seat["warden_pid"] for seat in status["seats"])))]
             readings = pool.submit(read_meter, script, roots, cores, options.seconds)
-            with stalling_hosts(agents, options.stall_gap):
+            with stalling_hosts(agents if options.stall_gap else [], options.stall_gap):
                 script.play(options.steps, bench, timeline)
                 said = bench.communicate(timeout=options.seconds + OVERTIME_S)[0]
         finally:
@@ -187,7 +189,15 @@ def offer_load(cluster: Cluster, options: argparse.Namespace, cores: list[int], 
     assert b'"offered"' in said, f"bench ended with {bench.returncode}: {said!r} {log.read_text()[-1000:]}"
     assert acts or not script.hostile_seats, "the attack never acted"
     views = max((seat.get("view_changes") or 0 for seat in cluster.json("status", check=False).get("seats", [])), default=0)
-    return json.loads(said) | {"view_changes": views, "hostile_acts": acts}, readings.result()
+    voters = [seat for seat in range(cluster.replicas) if seat not in script.hostile_seats]
+    floors = min((sorted(options.layout.floor_ms(voters, leader, door) for door in voters) for leader in voters), key=sum)
+    return json.loads(said) | {"view_changes": views, "hostile_acts": acts, "floor_ms": [floors[0], floors[-1]]}, readings.result()
+
+
+def print_stages(figures: dict[str, Any]) -> None:
+    print(f"{'stage':16}  mean  slowest 1%")
+    for stage in figures["stages"]:
+        print(f"{stage['stage']:16} {stage['mean_ms']:5.1f} {stage['slowest_mean_ms']:11.1f}")
 
 
 def print_steps(waits: Waits, readings: Readings) -> None:
@@ -207,7 +217,7 @@ def summarise(options: argparse.Namespace, figures: dict[str, Any], waits: Waits
         "dials": round(STEP_S * sum(reading["dials"] for second, reading in readings.items() if second > at_s)),
         "calm_after_s": calm_from - at_s if calm_from <= max(at_s, options.seconds - STEP_S) else None,
         "stolen_cores": round(statistics.mean(reading["stolen"] for reading in readings.values()), 2),
-        **{name: figures[name] for name in ("offered", "unknown", "hedges", "canaries", "view_changes", "hostile_acts")
+        **{name: figures[name] for name in ("offered", "unknown", "hedges", "canaries", "view_changes", "hostile_acts", "floor_ms")
            if name in figures},
         "over_10_s": waits.long_ones,
     }
@@ -220,8 +230,8 @@ def main() -> int:
     os.sched_setaffinity(0, cores[:len(cores) * 2 // 3])
     shape = Shape(options.accounts, options.gateways, options.institutions, opening_balance=1_000_000)
     with own_network(), tempfile.TemporaryDirectory(prefix="keelhold-across-") as home:
-        cluster = Cluster(Path(home), shape, len(options.layout.one_way_ms), drill=True,
-                          segment_bits=options.segment_bits, rebuild_period=options.rebuild_period)
+        cluster = TroubledCluster(Path(home), shape=shape, replicas=len(options.layout.one_way_ms), drill=True,
+                                  segment_bits=options.segment_bits, rebuild_period=options.rebuild_period)
         try:
             cluster.up(*options.up)
             version = raise_ledger_version(cluster, options.ledger_version)
@@ -231,6 +241,7 @@ def main() -> int:
             os.sched_setaffinity(0, cores)
             waits = Waits(cluster.home / "record")
             print_steps(waits, readings)
+            print_stages(figures)
             summary = summarise(options, figures, waits, readings) | {"ledger_version": version}
             if options.keep:
                 shutil.copytree(cluster.dir / "logs", options.keep, dirs_exist_ok=True)

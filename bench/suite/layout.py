@@ -7,6 +7,7 @@ import tomllib
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from ipaddress import collapse_addresses, ip_network
 from pathlib import Path
 
 from storm.network import delaying_device, ip  # type: ignore[import]
@@ -14,14 +15,13 @@ from storm.network import delaying_device, ip  # type: ignore[import]
 from . import ROOT
 
 FIRST_TABLE = 1000  # clear of the kernel's own
-# The ports after a host's own that are delayed: the mesh's, and for a door also its callers'.
-PORTS = {"door": 2, "replica": 1, "vault": 1}
+DOOR_PORTS = 2  # after its host's own
 
 
 @dataclass(frozen=True)
 class Layout:
     sites: list[range]  # of seats
-    one_way_ms: list[int]  # by seat
+    one_way_ms: list[int]  # from the gateways, by seat
 
     @staticmethod
     def parse(text: str) -> "Layout":
@@ -34,25 +34,50 @@ class Layout:
             delays += [int(found[2])] * int(found[1])
         return Layout(sites, delays)
 
+    def between_ms(self, one: int, other: int) -> float:
+        """One way, between two seats."""
+        if any(one in site and other in site for site in self.sites):
+            return 0
+        return (self.one_way_ms[one] + self.one_way_ms[other]) / 2
+
+    def floor_ms(self, voters: list[int], leader: int, door: int) -> float:
+        """A transfer's eight messages, from a gateway through that seat's door and back, with no time for anything else."""
+        f = (len(self.one_way_ms) - 1) // 3
+        quorum = (len(self.one_way_ms) + f) // 2 + 1
+
+        def gathered(sent: dict[int, float], count: int, at: int) -> float:
+            return sorted(time + self.between_ms(seat, at) for seat, time in sent.items())[count - 1]
+
+        held = {seat: self.between_ms(door, seat) for seat in voters}
+        proposed = max(held[leader], gathered(held, f + 1, leader))
+        prepared = {seat: max(held[seat], proposed + self.between_ms(leader, seat)) for seat in voters}
+        locked = {seat: max(prepared[seat], gathered(prepared, quorum, seat)) for seat in voters}
+        decided = {seat: gathered(locked, quorum, seat) for seat in voters}
+        return gathered(decided, f + 1, door) + 2 * self.one_way_ms[door]
+
 
 @contextmanager
 def laid_out(layout: Layout, plan: Path) -> Iterator[list[int]]:
-    """Delays both directions of every connection to a seat by that seat's delay, whoever made it. Yields the relays' pids."""
+    """For a cluster whose machines dial from their own addresses. Yields the relays' pids."""
+    seats = tomllib.loads(plan.read_text())["seat"]
+    networks = [list(collapse_addresses(ip_network(address) for seat in site for address in re.findall(r"127[\d.]+(?=:)", str(seats[seat]))))
+                for site in layout.sites]
+    delays = [(f"pref 2 from {source} to {destination}", layout.between_ms(site[0], other[0]))
+              for site, sources in zip(layout.sites, networks) for other, destinations in zip(layout.sites, networks)
+              for source in sources for destination in destinations]
+    for seat, delay in zip(seats, layout.one_way_ms, strict=True):
+        for address, port in (host.split(":") for host in seat["door_hosts"]):
+            delays += [(f"pref 3 {end} {address} ipproto tcp {side} {int(port) + 1}-{int(port) + DOOR_PORTS}", delay)
+                       for end, side in (("to", "dport"), ("from", "sport"))]
+    tables = {delay: FIRST_TABLE + number for number, delay in enumerate({delay for _, delay in delays} - {0})}
     with ExitStack() as relays:
-        pids, rules = [], []
-        for delay in sorted(set(layout.one_way_ms) - {0}):
-            pids.append(relays.enter_context(delaying_device(f"far{delay}", delay, FIRST_TABLE + delay, ROOT / "build")).pid)
+        pids = [relays.enter_context(delaying_device(f"far{table}", delay, table, ROOT / "build")).pid for delay, table in tables.items()]
+        for pid in pids:
             # Or an overload would lengthen the distances.
-            os.sched_setscheduler(pids[-1], os.SCHED_FIFO, os.sched_param(1))
-            rules.append(f"rule add pref 1 iif far{delay} lookup local")
-        for seat, delay in zip(tomllib.loads(plan.read_text())["seat"], layout.one_way_ms, strict=True):
-            for role, ports in PORTS.items() if delay else ():
-                for host in seat[f"{role}_hosts"]:
-                    address, port = host.split(":")
-                    span = f"{int(port) + 1}-{int(port) + ports}"
-                    rules += [f"rule add pref 2 {end} {address} iif lo ipproto tcp {side} {span} lookup {FIRST_TABLE + delay}"
-                              for end, side in (("to", "dport"), ("from", "sport"))]
-        ip(*rules, "rule add pref 4 lookup local", "rule del pref 0")
+            os.sched_setscheduler(pid, os.SCHED_FIFO, os.sched_param(1))
+        ip(*(f"rule add pref 1 iif far{table} lookup local" for table in tables.values()),
+           *(f"rule add {selector} iif lo lookup {tables.get(delay, 'local')}" for selector, delay in delays),
+           "rule add pref 4 lookup local", "rule del pref 0")
         # Clear of the ports that the rules name.
         Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("30000 65000")
         try:

@@ -12,6 +12,7 @@
 
 #include <array>
 #include <chrono>
+#include <cmath>
 #include <cstdio>
 #include <deque>
 #include <random>
@@ -22,7 +23,7 @@ int main(int count, char** words) {
   using Clock = std::chrono::steady_clock;
   constexpr std::size_t packets_max = 65'536;
   if (count != 3) return 2;
-  int delay_ms = std::stoi(words[2]);
+  double delay_ms = std::stod(words[2]);
   double loss = 0;
   std::mt19937 random;
   ifreq request{};
@@ -36,10 +37,10 @@ int main(int count, char** words) {
   std::array<pollfd, 2> watched{{{device, POLLIN}, {STDIN_FILENO, POLLIN}}};
   std::string packet(1 << 16, '\0');
   while (poll(watched.data(), watched.size(), on_the_way.empty() ? -1 : 1) >= 0) {
-    if (watched[1].revents != 0 && std::scanf("%d %lf%*c", &delay_ms, &loss) != 2) return 0;
+    if (watched[1].revents != 0 && std::scanf("%lf %lf%*c", &delay_ms, &loss) != 2) return 0;
     for (ssize_t size = 0; (size = read(device, packet.data(), packet.size())) > 0;) {
       if (on_the_way.size() == packets_max || std::bernoulli_distribution(loss)(random)) continue;
-      on_the_way.emplace_back(Clock::now() + std::chrono::milliseconds(delay_ms),
+      on_the_way.emplace_back(Clock::now() + std::chrono::microseconds(std::lround(1000 * delay_ms)),
                               packet.substr(0, static_cast<std::size_t>(size)));
     }
     for (; !on_the_way.empty() && on_the_way.front().first <= Clock::now(); on_the_way.pop_front())
