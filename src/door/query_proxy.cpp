@@ -65,6 +65,24 @@ void QueryProxy::on_query(CallerId caller, const HistoryQuery& query) {
   std::size_t& allowed = reply_bytes_[caller][seat];
   allowed = std::min(allowed + reply_bytes_of(query), reply_bytes_max);
   peers_.send_to(*replica, ForwardedQuery{caller, known.key, query});
+  const auto* read = std::get_if<ReadPage>(&query);
+  if (read != nullptr && read->page.waits && seat == own_.terms.seat) followers_[caller] = {number, *replica};
+}
+
+void QueryProxy::on_caller_down(CallerId caller) {
+  reply_bytes_.erase(caller);
+  followers_.erase(caller);
+}
+
+// The door asks nothing again itself, so a replica that comes and goes costs one empty page for each query.
+void QueryProxy::poll() {
+  if (std::exchange(own_replica_, replicas_.own_replica()) == replicas_.own_replica()) return;
+  erase_if(followers_, [&](const auto& follower) {
+    const auto& [caller, waiting] = follower;
+    if (waiting.replica == own_replica_) return false;
+    links_.send(caller, PageReply{waiting.query});
+    return true;
+  });
 }
 
 std::optional<PeerId> QueryProxy::replica_of(Seat seat) const {
@@ -83,6 +101,8 @@ void QueryProxy::on_reply(Seat seat, QueryReply reply) {
   const std::size_t bytes = encoded_size(reply.reply);
   if (left == caller->second.end() || left->second < bytes) return;
   left->second -= bytes;
+  if (const auto own = followers_.find(reply.caller); own != followers_.end() && own->second.query == number)
+    followers_.erase(own);
   std::visit([&](auto& kind) { links_.send(reply.caller, std::move(kind)); }, reply.reply);
 }
 

@@ -4,7 +4,8 @@
 
 namespace keelhold {
 
-// Passes clients' history queries on to a replica, and its replies back. It keeps nothing for any one query.
+// Passes clients' history queries on to a replica, and its replies back. It remembers only each client's last
+// query that waits for news.
 class QueryProxy {
  public:
   // Everything passed by reference outlives it.
@@ -16,9 +17,16 @@ class QueryProxy {
   void on_message(CallerId caller, const ToDoor& message);
   // From a replica of that seat.
   void on_reply(Seat seat, QueryReply reply);
-  void on_caller_down(CallerId caller) { reply_bytes_.erase(caller); }
+  void on_caller_down(CallerId caller);
+  // A replica that is replaced or lost takes its waiting queries with it, so their callers are told.
+  void poll();
 
  private:
+  struct Waiting {
+    u64 query = 0;
+    PeerId replica = 0;
+  };
+
   void on_query(CallerId caller, const HistoryQuery& query);
   std::optional<PeerId> replica_of(Seat seat) const;
 
@@ -30,6 +38,8 @@ class QueryProxy {
   Clients& clients_;
   // What each seat may still send a client, for the queries that it was given.
   boost::unordered_flat_map<CallerId, std::map<Seat, std::size_t>> reply_bytes_;
+  boost::unordered_flat_map<CallerId, Waiting> followers_;
+  std::optional<PeerId> own_replica_;  // at the last poll
 };
 
 }  // namespace keelhold

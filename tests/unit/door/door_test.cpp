@@ -234,6 +234,35 @@ TEST_F(OpenDoor, LeavesHistoryToItsOwnSeatsReplica) {
   EXPECT_EQ(answers(), 1U);
 }
 
+TEST_F(OpenDoor, TellsAFollowerAtOnceThatItsQueryHasGoneWithAHandover) {
+  const CallerId waits = call(keys.gateway_key(0));
+  const CallerId has_had_news = call(keys.gateway_key(1));
+  ask(waits, ReadPage{7, {0, FeedAfter{}, 10, true}});
+  ask(has_had_news, ReadPage{8, {1, FeedAfter{}, 10, true}});
+  deliver(member(own_seat), QueryReply{has_had_news, PageReply{8}});
+  told.clear();
+  link(successor(own_seat));
+  ++header.height;
+  ++header.epoch;
+  ++header.roster[own_seat];
+  tell({0, 2, 3}, {header});
+  ASSERT_EQ(told_callers<PageReply>().size(), 1U);
+  EXPECT_EQ(told_callers<PageReply>()[0].query, 7U);
+}
+
+TEST_F(OpenDoor, SendsOneMessageForAFollowersQueryHoweverOftenItsReplicaComesAndGoes) {
+  ask(call(keys.gateway_key(0)), ReadPage{7, {0, FeedAfter{}, 10, true}});
+  const PeerId replica = link(member(own_seat));
+  for (int count = 0; count < 10; ++count) {
+    door.on_peer_down(replica);
+    settle();
+    door.on_peer_up(replica, member(own_seat).lease);
+    settle();
+  }
+  EXPECT_EQ(told_callers<PageReply>().size(), 1U);
+  EXPECT_EQ((sent_to<DoorLinkMessage, ForwardedQuery>(member(own_seat)).size()), 1U);
+}
+
 TEST_F(OpenDoor, AsksAnotherSeatOnlyWhatItsCallerMeansForThatSeat) {
   const CallerId caller = call(keys.gateway_key(0));
   const u64 number = with_source(7, 2);
