@@ -60,6 +60,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Checkpoints in stores](checkpoints-in-stores.md)
 - [How a vault shard fills itself](copying-history.md) (superseded)
 - [Finding an id among 35,000 segments](finding-old-verdicts.md) (superseded)
+- [A follower is told at once that its query has gone](followers-through-a-handover.md)
 - [An hour at full size](full-size.md)
 - [Look-ups after a surge](look-ups-after-a-surge.md)
 - [Repairing a segment that no seat has whole](repairing-segments.md) (superseded)
