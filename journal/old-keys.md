@@ -35,3 +35,26 @@ or from another admission. Each of those three is needed.
 
 ## What is left
 An owner who gives up an old outbox also gives up its released keys, which the old release kept for ever. A retry of one would then pay again.
+
+## Later: the outbox is converted once
+Reading the outbox where it lies put SQLite on the path of every payment in an upgraded book. A new key took two round trips to another thread, and a UUID four: one for each usual form of the key,
+each with a query and the sum of a bucket. Damage showed only when some key fell into the damaged bucket, perhaps weeks after the last good copy had been thrown away.
+
+| Option | Against |
+|---|---|
+| A step of `keelhold upgrade` converts it, and the gateway no longer links SQLite | Outboxes are on members' machines, where nobody runs that command. Gateways that were upgraded earlier would stop paying |
+| Convert, and then use the new file alone | An owner who puts a fuller copy in place, as the guide says, would be ignored in silence. And there would be two originals to back up |
+| All keys in memory | About 110 bytes a key, and an outbox has 30 days of them |
+| The key cache's files | They map a key to one id, so the payments would need a second file, and the two would have to change together |
+| **A file that is only a cache of the outbox** | The gateway still links SQLite, and the keys take their room twice |
+
+The file names what it was made from: the book, the ledger's last old payment, and the sizes and times of the outbox and its `-wal` file. If anything differs, or a checksum fails, it is made again.
+So it has no state of its own to repair, and every rule above is still about the outbox. The model is unchanged, since it already took an outbox for a fixed set of rows that passes or fails as a whole.
+
+The index has 32 bits of each key's hash, taken of its bare form, and the record's place. One search in memory therefore answers for every form of a new key, where only the usual ones were tried before.
+With 30 million old keys, 0.7% of new ones still cost a read.
+
+A scan of all rows needs no sum for each bucket, and none of SQLite's indexes: the rows must add up to the first record's total. Damage anywhere now stops the book at the start.
+
+We expected the change to delete about 500 lines. It deleted none: the reader became shorter, and the new file's writer took its place. `BookPayer` keeps its four switches, since two are part of the C++ interface
+and rule 2 needs the others. The gain is on the paying path, and in the reader's state, which is one variant.

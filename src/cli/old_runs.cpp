@@ -1,13 +1,14 @@
 #include "cli/old_runs.hpp"
 
 #include "gateway/old_entries.hpp"
-#include "protocol/key_forms.hpp"
 
 namespace keelhold::cli {
 
 Expected<OldRuns> OldRuns::open(const LocalGateways& local, BookId book, const Format1Book& old) {
   const std::filesystem::path file = local.outbox_file(book);
-  auto outbox = OldOutbox::open(file, local.cluster().ledger_id(), book, {old.last_payment, old.last_origin});
+  auto outbox =
+      OldKeyFile::open(file, {local.cluster().ledger_id(), book, old.last_payment, old.last_origin});
+  if (is_unreadable(outbox)) return in_context("nothing was sent", outbox.error());
   if (!outbox && std::filesystem::exists(file)) {
     return failure("nothing was sent, since {}. Put a good copy back, or see the statement and move it away",
                    outbox.error().message);
@@ -37,20 +38,17 @@ ReadReply<std::vector<JournalEntry>> OldRuns::untold(ActingGateway& acting, cons
 
 Expected<> OldRuns::check_is_new(std::string_view key) const {
   if (!outbox_ && old_.last_payment == 0) return {};
-  auto found = outbox_.and_then([&](const OldOutbox& outbox) { return outbox.find(key); });
-  for (const std::string& form : other_forms_of(key)) {
-    if (found && !*found) found = outbox_->find(form);
-  }
+  const auto found = outbox_.and_then([&](const OldKeyFile& file) { return file.find(key); });
   if (!found)
     return failure("nothing was sent, since this id may have paid before: {}", found.error().message);
-  if (!*found) return {};
+  if (!found->key && !found->has_other_form) return {};
   return failure("nothing was sent, since {} is a key from before the upgrade: retry it at the HTTP gateway",
                  key);
 }
 
 bool OldRuns::was_never_sent(const TransferName& name) const {
-  const auto record = outbox_ ? outbox_->trace(name.number) : std::nullopt;
-  return record && !record->key && record->releases.front().id > old_.last_id &&
+  const OldRecord* record = outbox_ ? outbox_->trace(name.number) : nullptr;
+  return record != nullptr && !record->key && record->releases.front().id > old_.last_id &&
          std::ranges::count(record->releases, name.check, &OldTransfer::origin) > 0;
 }
 

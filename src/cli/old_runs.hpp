@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/acting_gateway.hpp"
-#include "gateway/old_outbox.hpp"
+#include "gateway/old_key_file.hpp"
 #include "gateway/transfer_name.hpp"
 
 namespace keelhold::cli {
@@ -21,12 +21,12 @@ class OldRuns {
   bool was_never_sent(const TransferName& name) const;
 
  private:
-  OldRuns(BookId book, const Format1Book& old, Expected<OldOutbox> outbox)
+  OldRuns(BookId book, const Format1Book& old, Expected<OldKeyFile> outbox)
       : book_(book), old_(old), outbox_(std::move(outbox)) {}
 
   BookId book_;
   Format1Book old_;
-  Expected<OldOutbox> outbox_;  // an error says that it is missing
+  Expected<OldKeyFile> outbox_;  // an error says that it is missing
 };
 
 }  // namespace keelhold::cli

@@ -97,7 +97,7 @@ void Books::add(BookId id, const BookReading& reading) {
   Book& book = books_.emplace(id, Book{id, payer}).first->second;
   if (!has_old_keys) return;
   const auto open_outbox = [file, id, ledger = local_.cluster().ledger_id(), old = reading.format1] {
-    return OldOutbox::open(file, ledger, id, {old.last_payment, old.last_origin});
+    return OldKeyFile::open(file, {ledger, id, old.last_payment, old.last_origin});
   };
   book.upgraded =
       std::make_unique<UpgradedBook>(runtime_, gateway_, payer, local_.cluster(), id, open_outbox);

@@ -12,8 +12,8 @@
 namespace keelhold {
 namespace {
 
-// The constants and records of 607c68a6.
-constexpr u32 bucket_count = 1 << 18;
+// The records of format 1. SQLite checks neither its rows nor its indexes. So every row ends in a checksum,
+// and the first record has the sum of them all.
 
 struct GatewayRecord {
   Digest ledger{};
@@ -21,14 +21,9 @@ struct GatewayRecord {
   TransferId next_id = 0;
   OldAdmission admission;
   TransferId held_below = 0;
-  u64 total = 0;
+  u64 total = 0;  // of the checksums in the tables `keys`, `transfers` and `pinned`
   Duration running_time{};
   u64 newest_origins = 0;  // that row's checksum
-};
-
-struct BucketRecord {
-  u32 number = 0;
-  u64 sum = 0;
 };
 
 struct KeyRecord {
@@ -36,25 +31,26 @@ struct KeyRecord {
   Time saved;
   std::vector<OldTransfer> transfers;
   Duration running_time{};
+
+  // No caller's key had a space, so the outbox used such keys for its own notes.
+  bool is_note() const { return key.find(' ') != std::string::npos; }
 };
 
 struct OriginsRecord {
+  struct Saved {
+    TransferId id = 0;
+    u64 origin = 0;
+
+    bool operator==(const Saved&) const = default;
+  };
+
   Duration running_time{};
-  std::vector<OldOutbox::LastPayment> saved;
+  std::vector<Saved> saved;
 };
 
 // In SQLite's header.
 constexpr off_t journal_mode_offset = 18;
 constexpr u8 wal_mode = 2;
-
-u64 checksum_of(ByteView bytes) {
-  return std::bit_cast<std::array<u64, 4>>(sha256({bytes}))[0];
-}
-
-// No caller's key had a space, so the outbox used such keys for its own notes.
-bool is_note(std::string_view key) {
-  return key.find(' ') != std::string_view::npos;
-}
 
 std::string uri_of(const std::filesystem::path& file, std::string_view query) {
   std::string uri = "file:";
@@ -62,220 +58,202 @@ std::string uri_of(const std::filesystem::path& file, std::string_view query) {
   return fmt::format("{}?{}", uri, query);
 }
 
-}  // namespace
+class OutboxScan {
+ public:
+  explicit OutboxScan(std::filesystem::path file) : file_(std::move(file)) {}
 
-OldOutbox::OldOutbox(std::filesystem::path file)
-    : file_(std::move(file)), database_(nullptr, sqlite3_close) {}
-
-Expected<OldOutbox> OldOutbox::open(const std::filesystem::path& file, const Digest& ledger, GatewayId book,
-                                    const LastPayment& last) {
-  OldOutbox outbox(file);
-  KEELHOLD_TRY(outbox.connect());
-  KEELHOLD_TRY(outbox.check_totals(ledger, book));
-  if (last.id != 0) KEELHOLD_TRY(outbox.check_has(last));
-  KEELHOLD_TRY(outbox.load_unfinished(last.id));
-  return outbox;
-}
-
-// A gateway that was killed has left its last commits in a `-wal` file. One that stopped took the file out of
-// WAL mode, so a `-wal` file beside that is another outbox's, and `immutable` has SQLite ignore it.
-Expected<> OldOutbox::connect() {
-  const Descriptor file(::open(file_.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file && errno == ENOENT) return failure("the old outbox {} is missing", file_.string());
-  u8 mode = 0;
-  if (!file || ::pread(file.get(), &mode, 1, journal_mode_offset) < 0)
-    return unreadable(system_failure("cannot read", file_.native()));
-  const std::string log = file_.string() + "-wal";
-  const bool has_log = mode == wal_mode && (::access(log.c_str(), F_OK) == 0 || errno != ENOENT);
-  sqlite3* database = nullptr;
-  const int status = sqlite3_open_v2(uri_of(file_, has_log ? "vfs=unix-none" : "immutable=1").c_str(),
-                                     &database, SQLITE_OPEN_READONLY | SQLITE_OPEN_URI, nullptr);
-  database_.reset(database);
-  // In exclusive mode SQLite keeps the log's index in memory, and not in a third file.
-  if (status != SQLITE_OK ||
-      sqlite3_db_config(database, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr) != SQLITE_OK ||
-      sqlite3_exec(database, "PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON", nullptr, nullptr,
-                   nullptr) != SQLITE_OK)
-    return last_error();
-  return {};
-}
-
-Expected<> OldOutbox::check_totals(const Digest& ledger, GatewayId book) {
-  Expected<GatewayRecord> record = failure("it is missing");
-  KEELHOLD_TRY(select("SELECT record FROM gateway", 0, [&](ByteView value, u64 /*checksum*/) {
-    record = decode<GatewayRecord>(value);
-    return Expected<>();
-  }));
-  if (!record) return damaged("its first record is missing");
-  if (record->ledger != ledger || record->gateway != book)
-    return failure("{} is the outbox of another gateway or cluster", file_.string());
-  admission_ = record->admission;
-  held_below_ = record->held_below;
-  next_id_ = record->next_id;
-  u64 total = 0;
-  u64 newest_origins = 0;
-  const auto adding_to = [](u64& sum) {
-    return [&sum](ByteView /*value*/, u64 checksum) {
-      sum += checksum;
+  // The keys are read twice, since a release may come before or after the key that it belongs to.
+  Expected<std::vector<OldRecord>> run(const OutboxOwner& owner, const OnOldKey& take) {
+    KEELHOLD_TRY(connect());
+    KEELHOLD_TRY(read_small_tables(owner));
+    if (owner.last_payment != 0) KEELHOLD_TRY(check_has_last_payment(owner));
+    KEELHOLD_TRY(for_each_key([&](const KeyRecord& record) {
+      if (record.is_note()) notes_.emplace(record.key, record.transfers.front());
       return Expected<>();
+    }));
+    const auto is_unfinished = [&](const OldTransfer& transfer) {
+      return transfer.id > owner.last_payment || once_held_.contains(transfer.id);
     };
-  };
-  KEELHOLD_TRY(
-      select("SELECT record FROM transfers UNION ALL SELECT record FROM pinned", 0, adding_to(total)));
-  KEELHOLD_TRY(
-      select("SELECT record FROM origins ORDER BY rowid DESC LIMIT 1", 0, adding_to(newest_origins)));
-  KEELHOLD_TRY(select("SELECT record FROM buckets", 0, [&](ByteView value, u64 /*checksum*/) -> Expected<> {
-    const auto bucket = decode<BucketRecord>(value);
-    if (!bucket || !bucket_sums_.emplace(bucket->number, bucket->sum).second)
-      return damaged("a bucket's sum is wrong");
-    total += bucket->sum;
+    for (const OldTransfer& transfer : awaited_) KEELHOLD_TRY(add_unfinished(transfer));
+    for (const auto& [name, transfer] : notes_) {
+      if (is_unfinished(transfer)) KEELHOLD_TRY(add_unfinished(transfer));
+    }
+    KEELHOLD_TRY(for_each_key([&](const KeyRecord& record) -> Expected<> {
+      if (record.is_note()) return {};
+      OldKey key{.admission = first_.admission, .held_below = first_.held_below};
+      for (const OldTransfer& transfer : record.transfers) {
+        if (is_unfinished(transfer)) KEELHOLD_TRY(add_unfinished(transfer));
+        if (const auto known = unfinished_by_id_.find(transfer.id); known != unfinished_by_id_.end()) {
+          unfinished_[known->second].key = record.key;
+          unfinished_[known->second].index = key.transfers.size();
+        }
+        auto releases = releases_from(transfer);
+        KEELHOLD_TRY(releases);
+        key.transfers.push_back(std::move(*releases));
+      }
+      return take(record.key, std::move(key));
+    }));
+    return std::move(unfinished_);
+  }
+
+ private:
+  // A gateway that stopped took the file out of WAL mode, so a `-wal` file beside that is another outbox's,
+  // and `immutable` has SQLite ignore it.
+  Expected<> connect() {
+    const Descriptor file(::open(file_.c_str(), O_RDONLY | O_CLOEXEC));
+    u8 mode = 0;
+    if (!file || ::pread(file.get(), &mode, 1, journal_mode_offset) < 0)
+      return unreadable(system_failure("cannot read", file_.native()));
+    const bool has_log =
+        mode == wal_mode && (::access(log_of_outbox(file_).c_str(), F_OK) == 0 || errno != ENOENT);
+    sqlite3* database = nullptr;
+    const int status = sqlite3_open_v2(uri_of(file_, has_log ? "vfs=unix-none" : "immutable=1").c_str(),
+                                       &database, SQLITE_OPEN_READONLY | SQLITE_OPEN_URI, nullptr);
+    database_.reset(database);
+    // In exclusive mode SQLite keeps the log's index in memory, and not in a third file.
+    if (status != SQLITE_OK ||
+        sqlite3_db_config(database, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr) != SQLITE_OK ||
+        sqlite3_exec(database, "PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON", nullptr,
+                     nullptr, nullptr) != SQLITE_OK)
+      return last_error();
     return {};
-  }));
-  if (total != record->total || newest_origins != record->newest_origins)
-    return damaged("rows are missing, or out of date");
-  return {};
-}
+  }
 
-// Each row has the origins that one commit took in, under the first id with its highest bit flipped.
-Expected<> OldOutbox::check_has(const LastPayment& last) const {
-  bool is_there = false;
-  const auto search = [&](ByteView value, u64 /*checksum*/) {
-    for (const LastPayment& saved : decode<OriginsRecord>(value).value_or(OriginsRecord{}).saved)
-      is_there = is_there || (saved.id == last.id && saved.origin == last.origin);
-    return Expected<>();
-  };
-  KEELHOLD_TRY(select("SELECT record FROM origins WHERE rowid <= ?1 ORDER BY rowid DESC LIMIT 1",
-                      last.id ^ (u64{1} << 63), search));
-  if (is_there) return {};
-  return failure("the old outbox {} lacks the book's payment with id {}, so a retry could pay again",
-                 file_.string(), last.id);
-}
+  Expected<> read_small_tables(const OutboxOwner& owner) {
+    std::vector<GatewayRecord> first;
+    KEELHOLD_TRY(load("SELECT record FROM gateway", first));
+    if (first.empty()) return damaged("its first record is missing");
+    first_ = first.back();
+    if (first_.ledger != owner.ledger || first_.gateway != owner.book)
+      return failure("{} is the outbox of another gateway or cluster", file_.string());
+    std::vector<TransferId> pinned;
+    std::vector<OriginsRecord> newest;
+    const auto of_transfers = load("SELECT record FROM transfers", awaited_);
+    KEELHOLD_TRY(of_transfers);
+    const auto of_pinned = load("SELECT record FROM pinned", pinned);
+    KEELHOLD_TRY(of_pinned);
+    const auto of_origins = load("SELECT record FROM origins ORDER BY rowid DESC LIMIT 1", newest);
+    KEELHOLD_TRY(of_origins);
+    if (*of_origins != first_.newest_origins) return damaged("rows are missing, or out of date");
+    once_held_ = {pinned.begin(), pinned.end()};
+    sum_of_keys_ = first_.total - *of_transfers - *of_pinned;
+    return {};
+  }
 
-Expected<std::optional<OldKey>> OldOutbox::find(std::string_view key) const {
-  if (is_note(key)) return std::nullopt;
-  const auto first = transfers_under(key);
-  KEELHOLD_TRY(first);
-  if (first->empty()) return std::nullopt;
-  OldKey found{.admission = admission_, .held_below = held_below_};
-  for (const OldTransfer& transfer : *first) {
+  // Each row has the origins that one commit took in, under the first id with its highest bit flipped.
+  Expected<> check_has_last_payment(const OutboxOwner& owner) const {
+    const auto row = static_cast<sqlite3_int64>(owner.last_payment ^ (u64{1} << 63));
+    std::vector<OriginsRecord> origins;
+    KEELHOLD_TRY(
+        load(fmt::format("SELECT record FROM origins WHERE rowid <= {} ORDER BY rowid DESC LIMIT 1", row),
+             origins));
+    const OriginsRecord::Saved last{owner.last_payment, owner.last_origin};
+    if (!origins.empty() && std::ranges::count(origins.front().saved, last) > 0) return {};
+    return failure("the old outbox {} lacks the book's payment with id {}, so a retry could pay again",
+                   file_.string(), last.id);
+  }
+
+  Expected<> for_each_key(const std::function<Expected<>(const KeyRecord&)>& visit) const {
+    const auto sum = select<KeyRecord>("SELECT record FROM keys", [&](const KeyRecord& record) {
+      return record.transfers.empty() ? Expected<>() : visit(record);
+    });
+    KEELHOLD_TRY(sum);
+    if (*sum != sum_of_keys_) return damaged("rows are missing, or out of date");
+    return {};
+  }
+
+  const OldTransfer* note(std::string_view kind, TransferId id) const {
+    const auto found = notes_.find(fmt::format("{} {}", kind, id));
+    return found != notes_.end() ? &found->second : nullptr;
+  }
+
+  Expected<std::vector<OldTransfer>> releases_from(const OldTransfer& first) const {
+    std::vector releases{first};
+    while (const OldTransfer* release = note("release of", releases.back().id)) {
+      if (release->id <= releases.back().id) return damaged("a release goes back to an earlier id");
+      releases.push_back(*release);
+    }
+    return releases;
+  }
+
+  // Takes the payment under any of the ids that it has had.
+  Expected<> add_unfinished(OldTransfer transfer) {
+    if (unfinished_by_id_.contains(transfer.id)) return {};
+    while (const OldTransfer* replaced = note("replaced by", transfer.id)) {
+      if (replaced->id >= transfer.id) return damaged("a release goes back to an earlier id");
+      transfer = *replaced;
+    }
     auto releases = releases_from(transfer);
     KEELHOLD_TRY(releases);
-    found.transfers.push_back(std::move(*releases));
+    for (const OldTransfer& release : *releases) unfinished_by_id_[release.id] = unfinished_.size();
+    unfinished_.push_back({std::move(*releases)});
+    return {};
   }
-  return found;
-}
 
-std::optional<OldRecord> OldOutbox::trace(TransferId id) const {
-  const auto known = unfinished_by_id_.find(id);
-  return known != unfinished_by_id_.end() ? std::optional(unfinished_[known->second]) : std::nullopt;
-}
+  // `sql` yields one blob for each row. Both return the sum of the rows' checksums.
 
-Expected<> OldOutbox::add_unfinished(const OldTransfer& transfer) {
-  if (unfinished_by_id_.contains(transfer.id)) return {};
-  auto releases = releases_around(transfer);
-  KEELHOLD_TRY(releases);
-  for (const OldTransfer& release : *releases) unfinished_by_id_[release.id] = unfinished_.size();
-  unfinished_.push_back({std::move(*releases)});
-  return {};
-}
+  template <class Record>
+  Expected<u64> load(const std::string& sql, std::vector<Record>& records) const {
+    return select<Record>(sql, [&](const Record& record) {
+      records.push_back(record);
+      return Expected<>();
+    });
+  }
 
-// Keys are not indexed by id, so this reads them all, unless none can be unfinished.
-Expected<> OldOutbox::load_unfinished(TransferId last_payment) {
-  KEELHOLD_TRY(select("SELECT record FROM transfers", 0, [&](ByteView value, u64 /*checksum*/) -> Expected<> {
-    const auto transfer = decode<OldTransfer>(value);
-    return transfer ? add_unfinished(*transfer) : damaged("a transfer's row is malformed");
-  }));
-  std::set<TransferId> once_held;
-  KEELHOLD_TRY(select("SELECT record FROM pinned", 0, [&](ByteView value, u64 /*checksum*/) {
-    return decode<TransferId>(value).map([&](TransferId id) { once_held.insert(id); });
-  }));
-  if (unfinished_.empty() && once_held.empty() && next_id_ <= last_payment + 1) return {};
-  return select("SELECT record FROM keys", 0, [&](ByteView value, u64 /*checksum*/) -> Expected<> {
-    const auto record = decode<KeyRecord>(value);
-    if (!record) return damaged("a key's row is malformed");
-    for (std::size_t index = 0; index < record->transfers.size(); ++index) {
-      const OldTransfer& transfer = record->transfers[index];
-      if (transfer.id > last_payment || once_held.contains(transfer.id))
-        KEELHOLD_TRY(add_unfinished(transfer));
-      const auto known = unfinished_by_id_.find(transfer.id);
-      if (known == unfinished_by_id_.end() || is_note(record->key)) continue;
-      unfinished_[known->second].key = record->key;
-      unfinished_[known->second].index = index;
+  template <class Record>
+  Expected<u64> select(const std::string& sql, const std::function<Expected<>(const Record&)>& visit) const {
+    errno = 0;
+    sqlite3_stmt* statement = nullptr;
+    if (sqlite3_prepare_v2(database_.get(), sql.c_str(), -1, &statement, nullptr) != SQLITE_OK)
+      return last_error();
+    const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)> owner(statement, sqlite3_finalize);
+    u64 sum = 0;
+    for (int status = sqlite3_step(statement); status != SQLITE_DONE; status = sqlite3_step(statement)) {
+      if (status != SQLITE_ROW) return last_error();
+      const auto* start = static_cast<const u8*>(sqlite3_column_blob(statement, 0));
+      const ByteView row(start, static_cast<std::size_t>(sqlite3_column_bytes(statement, 0)));
+      const ByteView value = row.first(row.size() - std::min(row.size(), sizeof(u64)));
+      const u64 checksum = std::bit_cast<std::array<u64, 4>>(sha256({value}))[0];
+      if (decode<u64>(row.subspan(value.size())) != checksum)
+        return damaged("a row does not match its checksum");
+      const auto record = decode<Record>(value);
+      if (!record) return damaged("a row is malformed");
+      KEELHOLD_TRY(visit(*record));
+      sum += checksum;
     }
-    return {};
-  });
-}
-
-Expected<std::vector<OldTransfer>> OldOutbox::releases_from(const OldTransfer& first) const {
-  for (std::vector releases{first};;) {
-    const auto release = transfers_under(fmt::format("release of {}", releases.back().id));
-    KEELHOLD_TRY(release);
-    if (release->empty()) return releases;
-    if (release->front().id <= releases.back().id) return damaged("a release goes back to an earlier id");
-    releases.push_back(release->front());
+    return sum;
   }
-}
 
-Expected<std::vector<OldTransfer>> OldOutbox::releases_around(OldTransfer any) const {
-  while (true) {
-    const auto replaced = transfers_under(fmt::format("replaced by {}", any.id));
-    KEELHOLD_TRY(replaced);
-    if (replaced->empty()) return releases_from(any);
-    if (replaced->front().id >= any.id) return damaged("a release goes back to an earlier id");
-    any = replaced->front();
+  tl::unexpected<Error> last_error() const {
+    // SQLite reports EIO from a read as a corrupt database.
+    const bool has_read_failed = errno == EIO;
+    const int code = sqlite3_errcode(database_.get());
+    const std::string said = sqlite3_errmsg(database_.get());
+    if (!has_read_failed && (code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR))
+      return damaged(said);
+    return unreadable(failure("cannot read the old outbox {}: {}", file_.string(), said));
   }
-}
 
-Expected<std::vector<OldTransfer>> OldOutbox::transfers_under(std::string_view key) const {
-  const auto bucket = static_cast<u32>(checksum_of(bytes_of(key)) % bucket_count);
-  std::vector<OldTransfer> transfers;
-  u64 sum = 0;
-  const auto take = [&](ByteView value, u64 checksum) -> Expected<> {
-    auto record = decode<KeyRecord>(value);
-    if (!record) return damaged("a key's row is malformed");
-    if (record->key == key && transfers.empty()) transfers = std::move(record->transfers);
-    sum += checksum;
-    return {};
-  };
-  KEELHOLD_TRY(select("SELECT record FROM keys WHERE bucket = ?1", bucket, take));
-  const auto known = bucket_sums_.find(bucket);
-  if (sum != (known != bucket_sums_.end() ? known->second : 0))
-    return damaged("an idempotency key is missing");
-  return transfers;
-}
-
-Expected<> OldOutbox::select(const char* sql, u64 number, const Visitor& visit) const {
-  errno = 0;
-  sqlite3_stmt* statement = nullptr;
-  if (sqlite3_prepare_v2(database_.get(), sql, -1, &statement, nullptr) != SQLITE_OK) return last_error();
-  const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)> owner(statement, sqlite3_finalize);
-  if (sqlite3_bind_parameter_count(statement) > 0)
-    sqlite3_bind_int64(statement, 1, static_cast<sqlite3_int64>(number));
-  for (int status = sqlite3_step(statement); status != SQLITE_DONE; status = sqlite3_step(statement)) {
-    if (status != SQLITE_ROW) return last_error();
-    const auto* start = static_cast<const u8*>(sqlite3_column_blob(statement, 0));
-    const ByteView row(start, static_cast<std::size_t>(sqlite3_column_bytes(statement, 0)));
-    const ByteView value = row.first(row.size() - std::min(row.size(), sizeof(u64)));
-    const u64 checksum = checksum_of(value);
-    if (decode<u64>(row.subspan(value.size())) != checksum)
-      return damaged("a row does not match its checksum");
-    KEELHOLD_TRY(visit(value, checksum));
+  tl::unexpected<Error> damaged(std::string_view how) const {
+    return failure("the old outbox {} is damaged: {}", file_.string(), how);
   }
-  return {};
-}
 
-tl::unexpected<Error> OldOutbox::last_error() const {
-  // SQLite reports EIO from a read as a corrupt database.
-  const bool has_read_failed = errno == EIO;
-  const int code = sqlite3_errcode(database_.get());
-  const std::string said = sqlite3_errmsg(database_.get());
-  if (!has_read_failed && (code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR))
-    return damaged(said);
-  return unreadable(failure("cannot read the old outbox {}: {}", file_.string(), said));
-}
+  std::filesystem::path file_;
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> database_{nullptr, sqlite3_close};
+  GatewayRecord first_;
+  u64 sum_of_keys_ = 0;
+  std::vector<OldTransfer> awaited_;
+  std::set<TransferId> once_held_;
+  std::map<std::string, OldTransfer> notes_;
+  std::vector<OldRecord> unfinished_;
+  std::map<TransferId, std::size_t> unfinished_by_id_;  // by each id that it has had
+};
 
-tl::unexpected<Error> OldOutbox::damaged(std::string_view how) const {
-  return failure("the old outbox {} is damaged: {}", file_.string(), how);
+}  // namespace
+
+Expected<std::vector<OldRecord>> read_outbox(const std::filesystem::path& file, const OutboxOwner& owner,
+                                             const OnOldKey& take) {
+  return OutboxScan(file).run(owner, take);
 }
 
 }  // namespace keelhold

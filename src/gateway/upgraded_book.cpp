@@ -1,7 +1,6 @@
 #include "gateway/upgraded_book.hpp"
 
 #include "gateway/old_entries.hpp"
-#include "protocol/key_forms.hpp"
 
 namespace keelhold {
 namespace {
@@ -56,29 +55,17 @@ void UpgradedBook::find_in_new_journal(std::string_view key, Time deadline, OnRe
 void UpgradedBook::pay(PayRequest request, Time deadline, OnCallAnswer done) {
   const auto attempt =
       std::make_shared<Attempt>(Attempt{std::move(request), deadline, std::move(done), payer_.admissions()});
-  outbox_.find(attempt->request.key, deadline,
-               [this, attempt](const OrProblem<std::optional<OldKey>>& found) {
-                 if (!found) return attempt->done(tl::unexpected(found.error()));
-                 if (!*found) return forward_unless_old(attempt, other_forms_of(attempt->request.key));
-                 attempt->request.is_old_key = true;
-                 fetch_old_entries(gateway_, book_, **found, old_book(), attempt->deadline,
-                                   [this, attempt, key = **found](ReadReply<OldEntries> entries) {
-                                     if (!entries) return attempt->done(PayAnswer{PayStatus::unknown});
-                                     follow_rules(attempt, key, std::move(*entries));
-                                   });
-               });
-}
-
-void UpgradedBook::forward_unless_old(const Shared& attempt, std::vector<std::string> forms) {
-  if (forms.empty()) return forward(attempt);
-  std::string form = std::move(forms.back());
-  forms.pop_back();
-  outbox_.find(std::move(form), attempt->deadline,
-               [this, attempt, forms = std::move(forms)](const OrProblem<std::optional<OldKey>>& found) {
-                 if (!found) return attempt->done(tl::unexpected(found.error()));
-                 if (*found) return attempt->done(PayAnswer{PayStatus::other_form});
-                 forward_unless_old(attempt, forms);
-               });
+  old_keys_.find(attempt->request.key, deadline, [this, attempt](const OrProblem<OldKeyMatch>& match) {
+    if (!match) return attempt->done(tl::unexpected(match.error()));
+    if (match->has_other_form) return attempt->done(PayAnswer{PayStatus::other_form});
+    if (!match->key) return forward(attempt);
+    attempt->request.is_old_key = true;
+    fetch_old_entries(gateway_, book_, *match->key, old_book(), attempt->deadline,
+                      [this, attempt, key = *match->key](ReadReply<OldEntries> entries) {
+                        if (!entries) return attempt->done(PayAnswer{PayStatus::unknown});
+                        follow_rules(attempt, key, std::move(*entries));
+                      });
+  });
 }
 
 // The payer looks in the new journal by itself before it pays or cancels, so only a refusal must look first.
@@ -124,18 +111,18 @@ void UpgradedBook::send(const Attempt& attempt, PayRequest request, BookPayer::O
 }
 
 void UpgradedBook::look_up(const TransferName& name, Time deadline, OnVerdict done, OnVerdict otherwise) {
-  outbox_.trace(name.number, deadline, [=, this](const OrProblem<std::optional<OldRecord>>& traced) {
+  old_keys_.with_file(deadline, [=, this](const OrProblem<OldKeyReader::Shared>& file) {
     const auto is_named = [&](const OldTransfer& one) {
       return one.id == name.number && (name.check == 0 || one.origin == name.check);
     };
-    if (!traced) return otherwise(tl::unexpected(traced.error()));
-    if (!*traced || std::ranges::none_of((*traced)->releases, is_named)) return otherwise(std::nullopt);
-    const OldRecord& record = **traced;
-    if (!record.key) return look_up(record, OldKey{{record.releases}}, deadline, done);
-    outbox_.find(*record.key, deadline, [=, this](const OrProblem<std::optional<OldKey>>& key) {
-      if (!key) return done(tl::unexpected(key.error()));
-      if (!*key) return done(std::nullopt);
-      look_up(record, **key, deadline, done);
+    if (!file) return otherwise(tl::unexpected(file.error()));
+    const OldRecord* traced = (*file)->trace(name.number);
+    if (traced == nullptr || std::ranges::none_of(traced->releases, is_named)) return otherwise(std::nullopt);
+    if (!traced->key) return look_up(*traced, OldKey{{traced->releases}}, deadline, done);
+    old_keys_.find(*traced->key, deadline, [=, this, record = *traced](const OrProblem<OldKeyMatch>& match) {
+      if (!match) return done(tl::unexpected(match.error()));
+      if (!match->key) return done(std::nullopt);
+      look_up(record, *match->key, deadline, done);
     });
   });
 }
@@ -162,8 +149,8 @@ void UpgradedBook::look_up(const OldRecord& record, const OldKey& key, Time dead
 }
 
 void UpgradedBook::check(Time deadline, std::function<void(const OrProblem<>&)> done) {
-  outbox_.find("", deadline,
-               [done = std::move(done)](const auto& found) { done(found.map([](const auto& /*key*/) {})); });
+  old_keys_.with_file(
+      deadline, [done = std::move(done)](const auto& file) { done(file.map([](const auto& /*open*/) {})); });
 }
 
 }  // namespace keelhold

@@ -10,16 +10,6 @@ bool is_escaped(char letter) {
   return letter == '"' || letter == '\\';
 }
 
-// As a string of RFC 8941.
-std::string in_quotes(std::string_view key) {
-  std::string quoted = "\"";
-  for (const char letter : key) {
-    if (is_escaped(letter)) quoted += '\\';
-    quoted += letter;
-  }
-  return quoted + '"';
-}
-
 std::string unescaped(std::string_view text) {
   std::string plain;
   for (; !text.empty(); text.remove_prefix(1)) {
@@ -46,17 +36,6 @@ std::string bare_key(std::string_view key) {
     for (char& letter : bare) letter = static_cast<char>(std::tolower(letter));
   }
   return bare;
-}
-
-std::vector<std::string> other_forms_of(std::string_view key) {
-  std::string bare = bare_key(key);
-  std::vector<std::string> forms{bare, in_quotes(bare)};
-  if (is_uuid(bare)) {
-    for (char& letter : bare) letter = static_cast<char>(std::toupper(letter));
-    forms.insert(forms.end(), {bare, in_quotes(bare)});
-  }
-  std::erase(forms, key);
-  return forms;
 }
 
 }  // namespace keelhold

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <span>
 #include <string>
-#include <vector>
 
 #include "protocol/key_digest.hpp"
 
@@ -15,9 +14,6 @@ namespace keelhold {
 
 // Without quotation marks and their escapes, and in lower case if it is a UUID.
 std::string bare_key(std::string_view key);
-
-// The usual forms of the key, other than this one. For a store that can only be searched by exact keys.
-std::vector<std::string> other_forms_of(std::string_view key);
 
 // At a digest's end. They tell the forms apart.
 inline constexpr std::size_t key_form_bytes = 4;

@@ -1,7 +1,7 @@
 #include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
 #include "gateway/old_entries.hpp"
-#include "gateway/old_outbox.hpp"
+#include "gateway/old_key_file.hpp"
 #include "gateway/transfer_name.hpp"
 
 namespace keelhold::cli {
@@ -43,8 +43,8 @@ Expected<> list(const GatewayOptions& options, Output& output) {
       await<Readings>(acting, [&](auto done) { acting.gateway.read({ReadBook{id}}, deadline, done); });
   KEELHOLD_TRY(readings);
   const Format1Book old = std::get<BookReading>(readings->reads.front()).format1;
-  const auto outbox = OldOutbox::open(local->outbox_file(id), local->cluster().ledger_id(), id,
-                                      {old.last_payment, old.last_origin});
+  const auto outbox = OldKeyFile::open(local->outbox_file(id),
+                                       {local->cluster().ledger_id(), id, old.last_payment, old.last_origin});
   KEELHOLD_TRY(outbox);
 
   const OldBook book{old.last_id};

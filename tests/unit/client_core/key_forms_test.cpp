@@ -22,11 +22,14 @@ TEST(KeyForms, TheSecondFormIsRefusedFromMemoryFromFilesAndFromTheJournal) {
   PayerProcess process(world, &files, options);
   process.meet_cluster();
   const std::string uuid = uuid_v7(world.scheduler.now(), 0xabc);
-  const std::vector<std::string> keys{"rent", "\"fees\"", uuid};
-  for (const std::string& key : keys) ASSERT_EQ(process.pay(request_of(key)).status, PayStatus::decided);
+  std::string upper = uuid;
+  for (char& letter : upper) letter = static_cast<char>(std::toupper(letter));
+  const std::map<std::string, std::vector<std::string>> keys{
+      {"rent", {"\"rent\""}}, {"\"fees\"", {"fees"}}, {uuid, {upper, '"' + uuid + '"', '"' + upper + '"'}}};
+  for (const auto& [key, others] : keys) ASSERT_EQ(process.pay(request_of(key)).status, PayStatus::decided);
   const auto expect_refusals = [&](PayerProcess& at) {
-    for (const std::string& key : keys) {
-      for (const std::string& form : other_forms_of(key)) {
+    for (const auto& [key, others] : keys) {
+      for (const std::string& form : others) {
         EXPECT_EQ(at.pay(request_of(form)).status, PayStatus::other_form) << form;
         EXPECT_EQ(at.pay({.key = form, .operations = {CancelKey{}}}).status, PayStatus::other_form) << form;
       }

@@ -4,8 +4,10 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "fakes/fake_runtime.hpp"
-#include "gateway/outbox_reader.hpp"
+#include "gateway/old_key_reader.hpp"
 #include "os/cluster_files.hpp"
 #include "unit/format1/fixture.hpp"
 
@@ -34,6 +36,15 @@ std::vector<OldPayment> payments_in(const json& request) {
   return payments;
 }
 
+fs::path converted(fs::path outbox) {
+  return outbox.replace_extension("keys");
+}
+
+void overwrite(const fs::path& file, std::size_t at, u8 byte) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> handle(std::fopen(file.c_str(), "r+"), std::fclose);
+  KEELHOLD_ASSERT(::pwrite(fileno(handle.get()), &byte, 1, static_cast<off_t>(at)) == 1);
+}
+
 // A fixture as a new gateway finds it.
 struct Upgraded {
   explicit Upgraded(const std::string& name) : fixture(name) {
@@ -49,10 +60,10 @@ struct Upgraded {
            fmt::format("gateways/outbox-{}.sqlite", book);
   }
 
-  Expected<OldOutbox> open(GatewayId book, const fs::path& file) const {
+  Expected<OldKeyFile> open(GatewayId book, const fs::path& file) const {
     const format1::Gateway& row = ledger.gateways[book];
-    return OldOutbox::open(file, fixture.cluster.ledger_id(), book,
-                           {row.kept_below > 0 ? row.kept_below - 1 : 0, row.last_origin});
+    return OldKeyFile::open(file, {fixture.cluster.ledger_id(), book,
+                                   row.kept_below > 0 ? row.kept_below - 1 : 0, row.last_origin});
   }
 
   OldBook book(GatewayId number) const {
@@ -87,8 +98,8 @@ TEST_P(SavedKeys, GetTheirOldVerdictsOrArePaidOnlyIfTheyWaited) {
     const GatewayId book = saved["gateway"];
     const auto outbox = old.open(book, old.outbox_of(book));
     ASSERT_TRUE(outbox) << outbox.error().message;
-    EXPECT_FALSE(outbox->find("never-used").value());
-    const std::optional<OldKey> key = outbox->find(saved["key"].get<std::string>()).value();
+    EXPECT_FALSE(outbox->find("never-used").value().key);
+    const std::optional<OldKey> key = outbox->find(saved["key"].get<std::string>()).value().key;
     // The gateway may have been killed before it had saved the key.
     if (!key && saved["state"] == "in-flight" && saved["retried"]["replayed"] == false) continue;
     ASSERT_TRUE(key);
@@ -126,6 +137,8 @@ TEST_P(SavedKeys, GetTheirOldVerdictsOrArePaidOnlyIfTheyWaited) {
       EXPECT_EQ(to_string(verdict->entry.outcome), said.value("reason", "ok"));
     }
   }
+  for (const auto& [book, place] : old.fixture.answers["gateways"].items())
+    fs::remove(converted(old.outbox_of(static_cast<GatewayId>(std::stoul(book)))));
   EXPECT_EQ(old.fixture.contents(), before);
 }
 
@@ -139,16 +152,16 @@ TEST(OldOutbox, RefusesACopyThatIsOldMissingOrAnotherBooks) {
   EXPECT_THAT(old.open(5, old.outbox_of(4)).error().message, HasSubstr("another gateway"));
   EXPECT_FALSE(fs::exists(copies / "none"));
   const format1::Gateway& row = old.ledger.gateways[4];
-  EXPECT_FALSE(OldOutbox::open(old.outbox_of(4), old.fixture.cluster.ledger_id(), 4,
-                               {row.kept_below - 1, row.last_origin + 1}));
+  EXPECT_FALSE(OldKeyFile::open(
+      old.outbox_of(4), {old.fixture.cluster.ledger_id(), 4, row.kept_below - 1, row.last_origin + 1}));
 }
 
 TEST(OldOutbox, TakesACopyThatLacksOnlyWhatNeverExecuted) {
   const Upgraded old("stopped");
   const auto copy = old.open(4, old.fixture.home / "outbox-copies/before-waiting-4/outbox-4.sqlite");
   ASSERT_TRUE(copy);
-  EXPECT_TRUE(copy->find("settled-last").value());
-  EXPECT_FALSE(copy->find("waiting").value());
+  EXPECT_TRUE(copy->find("settled-last").value().key);
+  EXPECT_FALSE(copy->find("waiting").value().key);
 }
 
 TEST(OldOutbox, NeedsTheLogOfAKilledGatewayAndIgnoresAnothers) {
@@ -158,14 +171,14 @@ TEST(OldOutbox, NeedsTheLogOfAKilledGatewayAndIgnoresAnothers) {
   fs::rename(log, other.outbox_of(4).string() + "-wal");
   EXPECT_FALSE(old.open(4, old.outbox_of(4)));
   EXPECT_FALSE(fs::exists(log));
-  EXPECT_TRUE(other.open(4, other.outbox_of(4)).value().find("settled-last").value());
+  EXPECT_TRUE(other.open(4, other.outbox_of(4)).value().find("settled-last").value().key);
 }
 
 TEST(OldOutbox, ItsOwnNotesAreNoCallersKeys) {
   const Upgraded old("stopped");
-  const OldOutbox outbox = old.open(5, old.outbox_of(5)).value();
-  const TransferId id = outbox.find("released").value()->transfers[0][0].id;
-  EXPECT_FALSE(outbox.find(fmt::format("release of {}", id)).value());
+  const OldKeyFile outbox = old.open(5, old.outbox_of(5)).value();
+  const TransferId id = outbox.find("released").value().key->transfers[0][0].id;
+  EXPECT_FALSE(outbox.find(fmt::format("release of {}", id)).value().key);
 }
 
 // A row that SQLite cannot find looks like one that was never written.
@@ -173,41 +186,102 @@ TEST(OldOutbox, NoChangedByteHidesOrChangesAKey) {
   const Upgraded old("stopped");
   const fs::path file = old.outbox_of(4);
   const Bytes good = load_file(file, mib).value();
-  const auto answers = [&]() -> Expected<Bytes> {
-    const auto outbox = old.open(4, file);
-    KEELHOLD_TRY(outbox);
-    Bytes all;
-    for (const char* name : {"settled", "batch", "waiting-batch"}) {
-      const auto key = outbox->find(name);
-      KEELHOLD_TRY(key);
-      append_encoded(all, *key);
-    }
-    return all;
+  const format1::Gateway& row = old.ledger.gateways[4];
+  const OutboxOwner owner{old.fixture.cluster.ledger_id(), 4, row.kept_below - 1, row.last_origin};
+  const auto answers = [&] {
+    std::set<Bytes> keys;
+    const auto take = [&](const std::string& name, const OldKey& key) {
+      Bytes both = encode(name);
+      append_encoded(both, key);
+      keys.insert(std::move(both));
+      return Expected<>();
+    };
+    return read_outbox(file, owner, take).map([&](const auto& /*unfinished*/) { return keys; });
   };
-  const Bytes right = answers().value();
-  const std::unique_ptr<FILE, int (*)(FILE*)> handle(std::fopen(file.c_str(), "r+"), std::fclose);
-  const auto put = [&](std::size_t at, u8 byte) {
-    KEELHOLD_ASSERT(::pwrite(fileno(handle.get()), &byte, 1, static_cast<off_t>(at)) == 1);
-  };
+  const std::set<Bytes> right = answers().value();
   std::size_t refusals = 0;
   for (std::size_t at = 0; at < good.size(); ++at) {
     if (good[at] == 0 && at % 4096 > 128) continue;
-    put(at, good[at] ^ 1);
+    overwrite(file, at, good[at] ^ 1);
     const auto said = answers();
     refusals += said ? 0 : 1;
     ASSERT_TRUE(!said || *said == right) << "byte " << at;
-    put(at, good[at]);
+    overwrite(file, at, good[at]);
   }
   EXPECT_GT(refusals, 500U);
 }
 
 TEST(OldOutbox, FindsTheDamageThatTheReleaseFound) {
   const Upgraded old("stopped");
-  const auto found = old.open(8, old.fixture.home / "outbox-copies/damaged-8/outbox-8.sqlite")
-                         .and_then([](const OldOutbox& outbox) { return outbox.find("order-4711"); });
+  const fs::path file = old.fixture.home / "outbox-copies/damaged-8/outbox-8.sqlite";
+  const auto before = old.fixture.contents();
+  const auto found = old.open(8, file);
+  EXPECT_EQ(old.fixture.contents(), before);
   ASSERT_FALSE(found);
   EXPECT_THAT(found.error().message, HasSubstr("damaged"));
   EXPECT_FALSE(is_unreadable(found));
+}
+
+TEST(OldKeyFile, IsMadeOnceAndAgainForAnotherCopy) {
+  const Upgraded old("stopped");
+  const fs::path early = old.fixture.home / "outbox-copies/before-waiting-4/outbox-4.sqlite";
+  EXPECT_FALSE(old.open(4, early).value().may_hold("waiting"));
+  const auto made = fs::last_write_time(converted(early)) - 1h;
+  fs::last_write_time(converted(early), made);
+  EXPECT_TRUE(old.open(4, early).value().find("settled").value().key);
+  EXPECT_EQ(fs::last_write_time(converted(early)), made);
+
+  fs::copy_file(old.outbox_of(4), early, fs::copy_options::overwrite_existing);
+  EXPECT_TRUE(old.open(4, early).value().find("waiting").value().key);
+  EXPECT_THAT(old.open(5, early).error().message, HasSubstr("another gateway"));
+  fs::remove(early);
+  EXPECT_THAT(old.open(4, early).error().message, HasSubstr("missing"));
+}
+
+TEST(OldKeyFile, CountsOnlyBesideTheLogThatItWasMadeWith) {
+  const Upgraded old("killed");
+  const fs::path file = old.outbox_of(4);
+  ASSERT_TRUE(old.open(4, file));
+  fs::remove(log_of_outbox(file));
+  EXPECT_FALSE(old.open(4, file));
+}
+
+TEST(OldKeyFile, TellsAnotherFormOfAKey) {
+  const Upgraded old("stopped");
+  const OldKeyFile file = old.open(4, old.outbox_of(4)).value();
+  const OldKeyMatch quoted = file.find("\"settled\"").value();
+  EXPECT_TRUE(!quoted.key && quoted.has_other_form);
+  EXPECT_FALSE(file.find("settled").value().has_other_form);
+  EXPECT_FALSE(file.find("Settled").value().has_other_form);
+}
+
+TEST(OldKeyFile, NoChangedByteOrCutHidesOrChangesAKeyForGood) {
+  const Upgraded old("stopped");
+  const auto answers = [&]() -> Expected<Bytes> {
+    const auto file = old.open(4, old.outbox_of(4));
+    KEELHOLD_TRY(file);
+    Bytes all = encode(file->unfinished());
+    for (const char* name : {"settled", "batch", "waiting-batch"}) {
+      const auto match = file->find(name);
+      KEELHOLD_TRY(match);
+      append_encoded(all, *match);
+    }
+    return all;
+  };
+  const Bytes right = answers().value();
+  const fs::path file = converted(old.outbox_of(4));
+  const Bytes good = load_file(file, mib).value();
+  for (std::size_t at = 0; at < good.size(); at += 7) {
+    overwrite(file, at, good[at] ^ 1);
+    auto said = answers();
+    if (is_unreadable(said)) said = answers();
+    ASSERT_EQ(said, right) << "byte " << at;
+    overwrite(file, at, good[at]);
+  }
+  for (const std::size_t size : {std::size_t{0}, good.size() / 2, good.size() - 1}) {
+    fs::resize_file(file, size);
+    ASSERT_EQ(answers(), right) << size;
+  }
 }
 
 class OutboxReading : public testing::Test {
@@ -221,8 +295,8 @@ class OutboxReading : public testing::Test {
 
   std::string find(const std::string& key, Duration timeout = 1s) {
     std::vector<std::string> said;
-    reader.find(key, runtime.now() + timeout, [&](const OrProblem<std::optional<OldKey>>& found) {
-      said.emplace_back(!found ? found.error().type.name : *found ? "old" : "new");
+    reader.find(key, runtime.now() + timeout, [&](const OrProblem<OldKeyMatch>& found) {
+      said.emplace_back(!found ? found.error().type.name : found->key ? "old" : "new");
     });
     runtime.wake();
     scheduler.run_for(1min);
@@ -234,7 +308,7 @@ class OutboxReading : public testing::Test {
   fakes::Scheduler scheduler;
   fakes::FakeRuntime runtime{scheduler};
   Deadlines deadlines;
-  OutboxReader reader{runtime, deadlines, [this]() -> Expected<OldOutbox> {
+  OldKeyReader reader{runtime, deadlines, [this]() -> Expected<OldKeyFile> {
                         if (fault) return tl::unexpected(*fault);
                         return old.open(4, old.outbox_of(4));
                       }};
@@ -248,6 +322,11 @@ TEST_F(OutboxReading, AFailedOrSlowReadCallsNoKeyNewAndIsTriedAgain) {
   EXPECT_EQ(find("settled"), "old");
   EXPECT_EQ(find("never-used"), "new");
   EXPECT_FALSE(reader.is_unsafe());
+
+  fs::resize_file(converted(old.outbox_of(4)), 0);
+  EXPECT_EQ(find("never-used", 0s), "new");
+  EXPECT_EQ(find("settled"), "unavailable");
+  EXPECT_EQ(find("settled"), "old");
 }
 
 TEST_F(OutboxReading, DamageRefusesEveryKey) {
