@@ -6,20 +6,15 @@ first disks. A machine that the plan does not name, such as one that offers load
 """
 
 import argparse
-import json
 import os
 import shutil
 import signal
 import subprocess
 import threading
-import time
 import tomllib
-from collections import defaultdict
-from contextlib import suppress
 from pathlib import Path
 
-NOTE_EVERY_S = 2
-TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+from machine_use import note_stalls, note_use
 
 
 def configs_at(folder: Path, address: str) -> list[Path]:
@@ -32,30 +27,6 @@ def install(keelhold: Path, deployed: Path, folder: Path, address: str) -> None:
     os.sync()
     if hosts := [f"--host={config.parent.name}" for config in configs_at(folder, address) if config.stem == "agent"]:
         subprocess.run([keelhold, "provision", "--dir", folder, *hosts], check=True)
-
-
-def processor_ticks() -> dict[tuple[str, str], int]:
-    """By program and process id. `machine` is all that was busy, and `stolen` what its host gave to others."""
-    user, nice, system, _, _, irq, softirq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
-    ticks = {("machine", ""): user + nice + system + irq + softirq, ("stolen", ""): stolen}
-    for process in Path("/proc").glob("[0-9]*"):
-        with suppress(OSError):
-            program = Path((process / "cmdline").read_text(errors="replace").partition("\0")[0]).name
-            ticks[program or "kernel", process.name] = sum(map(int, (process / "stat").read_text().rpartition(")")[2].split()[11:13]))
-    return ticks
-
-
-def note_use(folder: Path, path: Path, ending: threading.Event) -> None:
-    before, then = processor_ticks(), time.time()
-    with path.open("a") as notes:
-        while not ending.wait(NOTE_EVERY_S):
-            after, now = processor_ticks(), time.time()
-            cores: dict[str, float] = defaultdict(float)
-            for key, ticks in after.items():
-                cores[key[0]] += (ticks - before.get(key, 0)) / TICKS_PER_S / (now - then)
-            busy = {program: round(used, 2) for program, used in cores.items() if used >= 0.01}
-            print(json.dumps({"time": now, "cores": busy, "free_mb": shutil.disk_usage(folder).free >> 20}), file=notes, flush=True)
-            before, then = after, now
 
 
 def keep_running(keelhold: Path, configs: list[Path], logs: Path, ending: threading.Event) -> None:
@@ -77,12 +48,15 @@ def main() -> None:
     parser.add_argument("--deployed", type=Path, required=True)
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--address", required=True, help="this machine's, as the plan has it")
-    parser.add_argument("--out", type=Path, required=True, help="for logs, and use.jsonl")
+    parser.add_argument("--out", type=Path, required=True, help="for logs, use.jsonl and stalls.jsonl")
+    parser.add_argument("--stalls", action="store_true", help="also note when a processor stalls, which needs root")
     options = parser.parse_args()
 
     if not options.dir.exists():
         install(options.keelhold, options.deployed, options.dir, options.address)
     options.out.mkdir(parents=True, exist_ok=True)
+    if options.stalls:
+        note_stalls(options.out / "stalls.jsonl")
     ending = threading.Event()
     for number in signal.SIGTERM, signal.SIGINT:
         signal.signal(number, lambda *_: ending.set())
