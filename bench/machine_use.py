@@ -15,8 +15,8 @@ TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 NAP_S = 0.004
 SHORTEST_STALL_S = 0.005
 
-# A thread's program, name and id, and its seconds on a processor, waiting for one, and of the first in the kernel.
-Threads = dict[tuple[str, str, str], tuple[float, float, float]]
+# By id, a thread's program and name, and its seconds on a processor, waiting for one, and of the first in the kernel.
+Threads = dict[str, tuple[str, str, float, float, float]]
 
 
 def read_threads() -> Threads:
@@ -27,12 +27,13 @@ def read_threads() -> Threads:
             for thread in (process / "task").iterdir():
                 name, _, fields = (thread / "stat").read_text(errors="replace").partition("(")[2].rpartition(")")
                 ran, waited, _ = map(int, (thread / "schedstat").read_text().split())
-                threads[program, name, thread.name] = ran / 1e9, waited / 1e9, int(fields.split()[12]) / TICKS_PER_S
+                threads[thread.name] = program, name, ran / 1e9, waited / 1e9, int(fields.split()[12]) / TICKS_PER_S
     return threads
 
 
 def read_totals() -> dict[str, float]:
-    user, nice, system, _, iowait, irq, softirq, stolen = (int(ticks) / TICKS_PER_S for ticks in Path("/proc/stat").read_text().split()[1:9])
+    ticks = Path("/proc/stat").read_text().split()[1:9]
+    user, nice, system, _, iowait, irq, softirq, stolen = (int(count) / TICKS_PER_S for count in ticks)
     disks = [list(map(int, (disk / "stat").read_text().split())) for disk in Path("/sys/block").iterdir() if (disk / "device").exists()]
     names, counts = (line.split()[1:] for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
     tcp = dict(zip(names, map(int, counts)))
@@ -50,11 +51,12 @@ def note_use(folder: Path, path: Path, ending: threading.Event) -> None:
             rates = {name: round((total - totals[name]) / (now - then), 3) for name, total in new_totals.items()}
             cores: dict[str, float] = defaultdict(float)
             busy = []
-            for thread, times in new_threads.items():
-                ran, waited, kernel = ((new - old) / (now - then) for new, old in zip(times, threads.get(thread, (0, 0, 0))))
-                cores[thread[0]] += ran
+            for thread, (program, name, *times) in new_threads.items():
+                before = threads.get(thread, (program, name, 0, 0, 0))[2:]
+                ran, waited, kernel = ((new - old) / (now - then) for new, old in zip(times, before))
+                cores[program] += ran
                 if ran >= 0.01:
-                    busy.append([*thread, round(ran, 3), round(waited, 3), round(kernel, 3)])
+                    busy.append([program, name, thread, round(ran, 3), round(waited, 3), round(kernel, 3)])
             cores |= {"machine": sum(cores.values()), "stolen": rates["stolen"]}
             note = {"time": now, "processors": os.cpu_count(), "free_mb": shutil.disk_usage(folder).free >> 20, "rates": rates,
                     "cores": {program: round(used, 2) for program, used in cores.items() if used >= 0.01}, "threads": busy}

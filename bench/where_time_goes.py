@@ -8,6 +8,7 @@ import argparse
 import json
 from collections import defaultdict
 from collections.abc import Iterable
+from operator import itemgetter
 from pathlib import Path
 from statistics import mean, median
 from typing import Any
@@ -23,12 +24,15 @@ def read_notes(path: Path, start: float = 0, end: float = float("inf")) -> list[
     return [note for note in map(json.loads, path.read_text().splitlines()) if start < note["time"] <= end]
 
 
+def text_of(cell: object) -> str:
+    return f"{cell:.{0 if abs(cell) >= 100 else 1}f}" if isinstance(cell, float) else str(cell)
+
+
 def table(heads: Iterable[str], rows: Iterable[Iterable[object]]) -> None:
     heads = list(heads)
     print("\n| " + " | ".join(heads) + " |\n" + "|---" * len(heads) + "|")
     for row in rows:
-        print("| " + " | ".join(f"{cell:.{0 if abs(cell) >= 100 else 1 if abs(cell) >= 10 else 2}f}" if isinstance(cell, float) else str(cell)
-                                for cell in row) + " |")
+        print("| " + " | ".join(map(text_of, row)) + " |")
 
 
 def half_most_last(values: Iterable[float]) -> list[float]:
@@ -53,11 +57,13 @@ def show_use(kinds: dict[str, dict[Path, list[Note]]], tunnel: str | None) -> No
         tunnels = mean(note["cores"].get(tunnel, 0) for note in notes)
         processors = notes[0]["processors"]
         used = [busy - kernel - tunnels, kernel, tunnels, rate["stolen"], processors - busy - rate["stolen"]]
-        return [*(100 * cores / processors for cores in used), 100 * rate["disk_busy"], rate["disk_mb"], rate["segments"], rate["resent_segments"]]
+        percents = [100 * cores / processors for cores in used]
+        return [*percents, 100 * rate["disk_busy"], rate["disk_mb"], rate["segments"], rate["resent_segments"]]
 
     table(["Mean machine", "Machines", "Computing, %", "In the kernel", "In the tunnel", "Withheld", "Idle", "Disk busy", "MB/s written",
            "Segments/s", "Resent"],
-          ([kind, len(machines), *(mean(map(float, column)) for column in zip(*map(shares, machines.values())))] for kind, machines in kinds.items()))
+          ([kind, len(machines), *(mean(map(float, column)) for column in zip(*map(shares, machines.values())))]
+           for kind, machines in kinds.items()))
 
 
 def show_threads(kinds: dict[str, dict[Path, list[Note]]]) -> None:
@@ -67,12 +73,14 @@ def show_threads(kinds: dict[str, dict[Path, list[Note]]]) -> None:
         looks: dict[str, dict[Path, list[tuple[float, float]]]] = defaultdict(lambda: defaultdict(list))
         for machine, notes in machines.items():
             for note in notes:
-                busiest = {f"{program}: {name}": (ran, waited) for program, name, _, ran, waited, _ in sorted(note["threads"], key=lambda thread: thread[3])}
+                by_use = sorted(note["threads"], key=itemgetter(3))
+                busiest = {f"{program}: {name}": (ran, waited) for program, name, _, ran, waited, _ in by_use}
                 for name, look in busiest.items():
                     looks[name][machine].append(look)
         found = []
         for name, by_machine in looks.items():
-            ran, waited = ([100 * sum(look[which] for look in seen) / len(machines[machine]) for machine, seen in by_machine.items()] for which in (0, 1))
+            ran, waited = ([100 * sum(look[which] for look in seen) / len(machines[machine]) for machine, seen in by_machine.items()]
+                           for which in (0, 1))
             found.append((median(ran), max(ran), 100.0 * max(look[0] for seen in by_machine.values() for look in seen), max(waited), name))
         rows += [[kind, name, *figures] for *figures, name in sorted(found, reverse=True)[:THREADS_SHOWN]]
     table(["Machine", "Thread", "% of a core: median machine", "Busiest machine", "Busiest 2 s", "Waiting for a core, at most"], rows)
@@ -83,7 +91,8 @@ def show_stalls(machines: list[Path], start: float, end: float) -> None:
     lengths = []
     for machine in machines:
         merged: list[list[float]] = []
-        for began, ended in sorted((note["time"] - note["ms"] / 1e3, note["time"]) for note in read_notes(machine / "stalls.jsonl", start, end)):
+        notes = read_notes(machine / "stalls.jsonl", start, end)
+        for began, ended in sorted((note["time"] - note["ms"] / 1e3, note["time"]) for note in notes):
             if merged and began <= merged[-1][1]:
                 merged[-1][1] = max(merged[-1][1], ended)
             else:
