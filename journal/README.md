@@ -54,7 +54,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [What one seat, one key or a stranger can still do](what-one-attacker-can-still-do.md)
 - [What the changes for speed silently took away](what-speed-took-away.md)
 - [What the fixes cost](what-the-fixes-cost.md)
-- [Where a transfer's time goes](where-the-time-goes.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 
 ## History
 - [Checkpoints in stores](checkpoints-in-stores.md)
