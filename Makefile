@@ -1,4 +1,5 @@
 # make         installs missing Debian packages; builds build/bin/keelhold and every variant
+# make spare-seats the same, and the four more compilations that clusters with spare seats need
 # make demo    the same, then runs a cluster for you to watch
 # make test    the same, then runs the unit tests, the scenarios, some seeds and twenty real clusters
 # make test-all runs the other tests of CI: models, more seeds, sanitizers, fuzzers, and hundreds of real clusters
@@ -23,10 +24,13 @@ SEEDS ?= 1..100000
 FUZZ_SECONDS ?= 600
 
 COMPILATIONS := gcc clang-cfi gcc-zeroing
+SPARE_COMPILATIONS := gcc-canaries gcc-wrapping clang-patterned clang-safe-stack
+# Once built, they are kept up to date. Otherwise their seats would be left on an earlier release.
+COMPILATIONS += $(notdir $(wildcard $(addprefix build/images/,$(SPARE_COMPILATIONS))))
 SANITIZERS := address thread
 
-.PHONY: all demo test test-all check soak mutants fuzz drills bench package lint format packages configure programs test-programs test-tools lint-tools \
-  $(COMPILATIONS) $(SANITIZERS)
+.PHONY: all spare-seats demo test test-all check soak mutants fuzz drills bench package lint format packages configure programs test-programs test-tools lint-tools \
+  $(COMPILATIONS) $(SPARE_COMPILATIONS) $(SANITIZERS)
 
 # A build begins with a few headers and ends with one slow file, so a large machine runs three at once. Each gets
 # half the cores if the memory allows, since they seldom all have work for that many.
@@ -35,6 +39,9 @@ AT_ONCE = --no-print-directory -o packages $(if $(shell test $(JOBS) -ge 12 && e
 
 all: packages
 	@$(MAKE) $(AT_ONCE) programs $(COMPILATIONS)
+
+spare-seats: all
+	@$(MAKE) $(AT_ONCE) $(SPARE_COMPILATIONS)
 
 packages:
 	@scripts/install-packages $$(cat scripts/packages.txt)
@@ -45,7 +52,7 @@ configure: packages
 programs: configure
 	cmake --build --preset default -j $(JOBS) --target keelhold image
 
-$(COMPILATIONS) $(SANITIZERS): packages
+$(sort $(COMPILATIONS) $(SPARE_COMPILATIONS)) $(SANITIZERS): packages
 	@cmake --preset $@ --log-level=WARNING >/dev/null
 	cmake --build --preset $@ -j $(JOBS)
 
@@ -56,7 +63,7 @@ test-tools: configure lint-tools
 	@scripts/install-packages $$(cat scripts/test-packages.txt)
 	@test -x build/bin/promtool || { mkdir -p build/bin && scripts/fetch-promtool build/bin/promtool; }
 
-package: all
+package: spare-seats
 	@scripts/install-packages dpkg-dev file
 	cd build && cpack
 
@@ -76,7 +83,7 @@ test-all: test-tools
 check: test-programs lint-tools
 	@scripts/check --jobs $(JOBS) $(BASE)
 
-soak: all test-programs test-tools
+soak: spare-seats test-programs test-tools
 	@scripts/install-packages debootstrap iproute2 nftables systemd-container
 	scripts/build-releases build/releases $(JOBS)
 	KEELHOLD_RELEASE=$(CURDIR)/build/releases /usr/bin/python3 -m pytest tests/cluster -m soak -n $(CLUSTERS) -k "not peak"
@@ -86,6 +93,8 @@ soak: all test-programs test-tools
 	spec/check --deep
 	build/bin/keelhold-sim --day 1
 	build/bin/keelhold-sim --restores --seeds 1..5000
+	build/bin/keelhold-sim --spares --restores --seeds 1..1000
+	build/bin/keelhold-sim --spares --seeds 1..5000
 	build/bin/keelhold-sim --seeds $(SEEDS)
 
 mutants: test-tools

@@ -1,5 +1,6 @@
-# Software diversity; see journal/variants.md. There are four compilations of the source, and each serves one
-# group of seats, so that at most f seats share one. A variant is a compilation with an allocator. The build
+# Software diversity; see journal/variants.md. Each compilation of the source serves one group of seats, so that
+# at most f seats share one. 3f + 1 seats need the first four, and spare seats up to four more.
+# A variant is a compilation with an allocator. The build
 # stops one step short of a program: an agent does the last link, in a new order, whenever it starts a process.
 # A build tree makes one compilation: its preset names it, and chooses its compiler.
 set(KEELHOLD_COMPILATION clang CACHE STRING "The compilation that this tree builds")
@@ -32,6 +33,27 @@ elseif(KEELHOLD_COMPILATION STREQUAL "gcc-zeroing")
   set(cores_per_door_thread 9)
   add_compile_definitions(_GLIBCXX_ASSERTIONS _FORTIFY_SOURCE=2)
   add_compile_options(-fzero-call-used-regs=used-gpr -ftrivial-auto-var-init=zero)
+elseif(KEELHOLD_COMPILATION STREQUAL "clang-patterned")
+  set(seat_group 4)
+  set(cores_per_door_thread 10)
+  add_compile_definitions(_FORTIFY_SOURCE=3)
+  add_compile_options(-O3 -fcf-protection=full -fzero-call-used-regs=used-gpr -ftrivial-auto-var-init=pattern)
+elseif(KEELHOLD_COMPILATION STREQUAL "gcc-canaries")
+  set(seat_group 5)
+  set(cores_per_door_thread 8)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+  add_compile_options(-fstack-protector-all -fstack-reuse=none -fomit-frame-pointer)
+elseif(KEELHOLD_COMPILATION STREQUAL "clang-safe-stack")
+  set(seat_group 6)
+  set(cores_per_door_thread 9)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS _FORTIFY_SOURCE=2)
+  add_compile_options(-fsanitize=safe-stack -fomit-frame-pointer -fno-strict-aliasing)
+  add_link_options(-fsanitize=safe-stack)
+elseif(KEELHOLD_COMPILATION STREQUAL "gcc-wrapping")
+  set(seat_group 7)
+  set(cores_per_door_thread 10)
+  add_compile_definitions(_FORTIFY_SOURCE=2)
+  add_compile_options(-fwrapv -fno-delete-null-pointer-checks -fno-strict-aliasing -ftrivial-auto-var-init=pattern)
 else()
   message(FATAL_ERROR "There is no compilation ${KEELHOLD_COMPILATION}")
 endif()

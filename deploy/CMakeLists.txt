@@ -9,7 +9,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/keelhold DESTINATION bin ${in_package}
 
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system ${in_package})
 install(FILES debian/keelhold.sysusers DESTINATION lib/sysusers.d RENAME keelhold.conf ${in_package})
-install(FILES cluster.toml prometheus/alerts.yml prometheus/gateway_alerts.yml prometheus/prometheus.yml DESTINATION share/keelhold ${in_package})
+install(FILES cluster.toml three-sites.toml prometheus/alerts.yml prometheus/gateway_alerts.yml prometheus/prometheus.yml DESTINATION share/keelhold ${in_package})
 install(FILES debian/keelhold.modules DESTINATION lib/modules-load.d RENAME keelhold.conf ${in_package})
 install(FILES debian/keelhold.sysctl DESTINATION lib/sysctl.d RENAME 50-keelhold.conf ${in_package})
 install(DIRECTORY ../docs/ DESTINATION share/doc/keelhold ${in_package})

@@ -55,15 +55,9 @@ Action deploy_command(CLI::App& command) {
         list(cluster.host_home(config.settings.hosts[host].name), config.agents[host].address);
       }
     }
-    output.json["sites"] = nlohmann::ordered_json::array();
-    for (const SiteLoss& loss : site_losses(*thresholds, plan->seats)) {
-      output.json["sites"].push_back({{"site", loss.site},
-                                      {"seats", loss.seats},
-                                      {"payments_go_on", loss.spare_seats >= 0},
-                                      {"spare_seats", std::max(loss.spare_seats, 0)},
-                                      {"keeps_every_transfer", loss.keeps_every_transfer}});
-    }
-    for (const std::string& line : describe_sites(*thresholds, plan->seats)) output.say("{}", line);
+    output.json["faults"] = thresholds->f();
+    output.json["sites"] = to_json(site_losses(*thresholds, plan->seats));
+    for (const std::string& line : describe_layout(*thresholds, plan->seats)) output.say("{}", line);
     output.json["cluster"] = to_hex(digest_of(founding->genesis));
     output.json["founded"] = !plan->keys;
     if (plan->keys) {

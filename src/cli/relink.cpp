@@ -18,13 +18,14 @@ struct Options {
 };
 
 struct Approved {
+  Thresholds thresholds;
   ImageList list;
   fs::path store;
 };
 
 Expected<> verify(const Approved& approved, Seat seat, Role role, const DiskStatus& disk) {
   if (disk.layout == LayoutSeed{}) return failure("a watcher's key is told no layout: use the office's");
-  const auto image = link_image(approved.list, approved.store, seat, disk.variant, role, disk.layout);
+  const auto image = link_image(approved.thresholds, approved.list, approved.store, seat, disk.variant, role, disk.layout);
   KEELHOLD_TRY(image);
   if (image->digest != disk.image) return failure("the approved image gives {}", to_hex(image->digest));
   return {};
@@ -82,7 +83,7 @@ Expected<> write_program(const Options& options, const Approved& approved, Outpu
   if (!role) return failure("there is no role {:?}", options.role);
   LayoutSeed layout{};
   if (!from_hex(options.layout, layout)) return failure("--layout takes 32 hexadecimal digits");
-  const auto image = link_image(approved.list, approved.store, *options.seat, options.variant, *role, layout);
+  const auto image = link_image(approved.thresholds, approved.list, approved.store, *options.seat, options.variant, *role, layout);
   KEELHOLD_TRY(image);
   KEELHOLD_TRY(store_file(options.out, image->program, Readers::owner));
   fs::permissions(options.out, fs::perms::owner_exec, fs::perm_options::add);
@@ -109,7 +110,7 @@ Action relink_command(CLI::App& command) {
     KEELHOLD_TRY(cluster);
     const auto list = list_in_force(*cluster, directory.images());
     KEELHOLD_TRY(list);
-    return (options->out.empty() ? verify_running : write_program)(*options, {*list, directory.images()},
+    return (options->out.empty() ? verify_running : write_program)(*options, {cluster->thresholds(), *list, directory.images()},
                                                                    output);
   };
 }

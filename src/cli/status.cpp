@@ -3,6 +3,7 @@
 #include "cli/options.hpp"
 #include "cluster/plan.hpp"
 #include "cluster/releases.hpp"
+#include "cluster/sites.hpp"
 #include "cluster/survey_json.hpp"
 #include "host/disks.hpp"
 #include "os/clock.hpp"
@@ -263,7 +264,7 @@ std::string versions_of(const Json& cluster) {
                      of_all > version ? ", and every seat can run version " + text_of(of_all) : "");
 }
 
-void print_table(const Json& cluster, const Output& output) {
+void print_table(const Json& cluster, const std::vector<SiteLoss>& losses, const Output& output) {
   // A silent warden may be keeping a disk of any age, so then the window is unknown. "unbounded" sorts
   // above every number.
   Json window = 0;
@@ -273,7 +274,11 @@ void print_table(const Json& cluster, const Output& output) {
   }
   output.say("epoch {}, leader {}, {} journal entries, window of vulnerability {}", text_of(cluster["epoch"]),
              text_of(cluster["leader"]), text_of(cluster["journal_size"]), text_of(window));
-  output.say("{}\n{}\n", margin_of(cluster), versions_of(cluster));
+  output.say("{}", margin_of(cluster));
+  if (cluster["spare_seats"] >= 0) {
+    for (const SiteLoss& loss : losses) output.say("{}", describe(loss));
+  }
+  output.say("{}\n", versions_of(cluster));
   static constexpr auto row =
       "{:<4} {:<11} {:<11} {:<8} {:<20} {:<8} {:<12} {:<16} {:>6} {:>8} {:>5}  {:<20} {}";
   output.say(row, "SEAT", "INCARNATION", "PHASE", "PID", "VARIANT", "PROGRAM", "RELEASES", "HOST", "AGE",
@@ -314,9 +319,11 @@ Expected<> status(const ClusterDirectory& directory, Output& output) {
   const Survey survey = surveyor->survey(is_down ? 0s : answer_limit);
   output.json = Describer(directory, plan->one_machine).cluster(survey);
   output.json["evidence"] = evidence_in(survey, *cluster);
+  const std::vector<SiteLoss> losses = site_losses(*cluster, plan->seats, diagnose(*cluster, survey.seats).missing);
+  output.json["sites"] = to_json(losses);
   if (is_down)
     return failure("the cluster in {} is not running: `keelhold up` starts it", directory.root().string());
-  print_table(output.json, output);
+  print_table(output.json, losses, output);
   return {};
 }
 

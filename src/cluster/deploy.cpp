@@ -121,9 +121,10 @@ SeatCharter charter_of(const WardenConfig& config, const PublicKey& warden) {
   return charter;
 }
 
-Genesis draft_genesis(const ClusterPlan& plan, const PlanKeys& keys, const std::vector<WardenConfig>& seats,
+Genesis draft_genesis(const ClusterPlan& plan, const Thresholds& thresholds, const PlanKeys& keys, const std::vector<WardenConfig>& seats,
                       const Ancestor* ancestor) {
-  Genesis genesis{.operators = keys.operators,
+  Genesis genesis{.faults = StatedFaults::of(thresholds),
+ .operators = keys.operators,
                   .operator_threshold = plan.operator_threshold,
                   .opening = plan.opening,
                   .max_lease = Schedule::promise,
@@ -210,6 +211,7 @@ Expected<> check_reachable(const std::vector<WardenConfig>& seats) {
 }
 
 Expected<> check_plan(const ClusterPlan& plan) {
+  KEELHOLD_TRY(plan.thresholds().and_then(check_compilations_suffice));
   const Opening& opening = plan.opening;
   if (opening.accounts > limits::accounts)
     return failure("a cluster opens with at most {} accounts", limits::accounts);
@@ -228,6 +230,8 @@ Expected<> check_plan(const ClusterPlan& plan) {
 Expected<PlanKeys> keys_in(const Genesis& genesis, const ClusterPlan& plan, const PublicKey& console) {
   PlanKeys keys{.operators = genesis.operators, .clerk = genesis.clerk, .console = console};
   if (plan.seats.size() != genesis.seats.size()) return failure("they have different seats");
+  if (plan.thresholds().map(StatedFaults::of).value_or(StatedFaults{}).f != genesis.faults.f)
+    return failure("they have different `faults`");
   for (std::size_t seat = 0; seat < plan.seats.size(); ++seat) {
     const std::vector<PublicKey>& agents = genesis.seats[seat].agents;
     const SeatPlan& hosts = plan.seats[seat];
@@ -308,7 +312,7 @@ Expected<Motion> deploy(ClusterPlan plan, const std::optional<fs::path>& images,
   std::vector<WardenConfig> seats;
   while (seats.size() < plan.seats.size())
     seats.push_back(draft_seat(plan, *keys, static_cast<Seat>(seats.size())));
-  Genesis genesis = draft_genesis(plan, *keys, seats, ancestor);
+  Genesis genesis = draft_genesis(plan, *plan.thresholds(), *keys, seats, ancestor);
   const auto draft = Cluster::from(genesis);
   KEELHOLD_TRY(draft);
   // As every machine will, so that a plan which they would refuse is never signed.
@@ -319,7 +323,7 @@ Expected<Motion> deploy(ClusterPlan plan, const std::optional<fs::path>& images,
   KEELHOLD_ASSERT(images || ancestor != nullptr);
   const auto list = images
                         ? file_images(*draft, *images, directory.images())
-                        : carry_images(ancestor->cluster, ancestor->directory.images(), directory.images());
+                        : carry_images(ancestor->cluster, *draft, ancestor->directory.images(), directory.images());
   if (!list && !images) return failure("{}: name the images to run with --images", list.error().message);
   KEELHOLD_TRY(list);
   Founding matter{{to_toml(plan), keys->console}, *list};

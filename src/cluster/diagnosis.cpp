@@ -219,6 +219,8 @@ Diagnosis diagnose(const Thresholds& thresholds, const std::vector<SeatSurvey>& 
     if (health.is_reached && voter_of(seat) != nullptr && !cut_off.contains(seat.status.seat)) {
       ++found.spare_seats;
       if (health.alarms.empty()) ++found.spare_healthy_seats;
+    } else {
+      found.missing.insert(seat.status.seat);
     }
     if (const std::set<Seat>& peers = cuts[seat.status.seat]; !peers.empty()) {
       health.alarms.push_back(

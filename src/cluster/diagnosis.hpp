@@ -8,6 +8,8 @@
 // A time counts as slow only against the other seats'. What all seats share, such as a busy machine, is no
 // fault of any one. journal/naming-the-culprit.md has the other options.
 
+#include <set>
+
 #include "cluster/survey.hpp"
 
 namespace keelhold {
@@ -26,6 +28,7 @@ struct SeatHealth {
 struct Diagnosis {
   std::vector<SeatHealth> seats;
   std::vector<MemberId> flooders;
+  std::set<Seat> missing;  // not known to vote and be heard
   // How many more seats can be lost before payments stop. Below 0, too few are known to vote.
   int spare_seats = 0;
   // The same before payments wait for a seat that is named here. Below 0, they do.

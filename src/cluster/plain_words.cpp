@@ -180,6 +180,9 @@ Lines describe(const ImageList& list) {
       version, replaces);
   if (withdraws)
     add(lines, "It also takes the place of the abandoned list with digest {}.", to_hex(*withdraws));
+  // A list is refused unless it has all of the cluster's groups, and no other.
+  int seat_groups = 0;
+  for (const Compilation& one : compilations) seat_groups = std::max(seat_groups, one.seat_group + 1);
   for (const auto& [name, seat_group, programs, allocators] : compilations) {
     add(lines, "  {:?}, for seat {} and every {}th after it:", name, seat_group, seat_groups);
     for (const auto& [file, digest] : programs) add(lines, "    {}  program {:?}", to_hex(digest), file);

@@ -188,7 +188,7 @@ Expected<> check_is_repeat(const ClusterDirectory& lost, const Survivors& surviv
   const auto made = load_plan(newest_part(directory, directory.plan()));
   if (motion && made && findings->is_stated_in(*motion)) {
     const auto& founding = std::get<Founding>(motion->matter);
-    const auto compilations = compilations_in(images);
+    const auto compilations = compilations_in(motion->cluster(), images);
     KEELHOLD_TRY(compilations);
     if (encode(*compilations) != encode(founding.images.compilations))
       return failure("{} holds a cluster with other images: change --into", directory.root().string());

@@ -6,13 +6,13 @@
 
 namespace keelhold {
 
-// Seat s belongs to group s % seat_groups, and a compilation serves one group. No group of 3f + 1 seats has
-// more than f, so neither has any compilation, whatever wardens order and however often processes crash.
-inline constexpr u8 seat_groups = 4;
+// A compilation serves one group of seats. No group has more than f, so neither has any compilation, whatever
+// wardens order and however often processes crash. That takes four groups for 3f + 1 seats.
+u8 seat_groups(const Thresholds& thresholds);
+u8 group_of(const Thresholds& thresholds, Seat seat);
 
-constexpr u8 group_of(Seat seat) {
-  return seat % seat_groups;
-}
+// Fails if the seats need more compilations than cmake/Variants.cmake has.
+Expected<> check_compilations_suffice(const Thresholds& thresholds);
 
 struct ImageFile {
   std::string name;
@@ -42,10 +42,10 @@ struct Variant {
   const ImageFile* allocator = nullptr;
 };
 
-std::vector<Variant> variants_for(const ImageList& list, Seat seat);
+std::vector<Variant> variants_for(const Thresholds& thresholds, const ImageList& list, Seat seat);
 
 // Refuses a list that would put one program in two groups, or leave a seat no other variant to change to.
-Expected<> check_diversity(const ImageList& list);
+Expected<> check_diversity(const Thresholds& thresholds, const ImageList& list);
 
 // The group that the build wrote into a program's object. Since it is part of the approved bytes, a
 // compilation cannot move to other seats from one list to the next, while some hosts still have the older.

@@ -63,8 +63,9 @@ std::set<fs::path> entries_of(const fs::path& folder) {
   return {fs::directory_iterator(folder, error), {}};
 }
 
-// Its `programs` are empty if the folder is not a compilation's. Without a store, nothing is filed.
-Expected<Compilation> file_compilation(const fs::path& folder, const fs::path& store) {
+// Its `programs` are empty unless the folder is a compilation's, for one of the first `groups`. Without a
+// store, nothing is filed.
+Expected<Compilation> file_compilation(const fs::path& folder, const fs::path& store, u8 groups) {
   Compilation compilation{folder.filename()};
   for (const fs::path& file : entries_of(folder)) {
     const bool is_program = file.extension() == ".o";
@@ -75,6 +76,7 @@ Expected<Compilation> file_compilation(const fs::path& folder, const fs::path& s
       const auto group = built_for_group(*bytes);
       if (!group || (!compilation.programs.empty() && group != compilation.seat_group))
         return failure("{} was not built as part of that compilation", file.string());
+      if (*group >= groups) return Compilation{};
       compilation.seat_group = *group;
     }
     const ImageFile filed{file.filename(), sha256({*bytes})};
@@ -114,14 +116,21 @@ Expected<Approval> approval_in(const fs::path& source) {
   return load_file(source / approval_name, max_approval_bytes).and_then(decode<Approval>);
 }
 
-Expected<std::vector<Compilation>> file_compilations(const fs::path& source, const fs::path& store) {
+ImageList first_groups_of(const ImageList& list, u8 groups) {
+  ImageList first{1, list.compilations};
+  std::erase_if(first.compilations, [&](const Compilation& one) { return one.seat_group >= groups; });
+  return first;
+}
+
+Expected<std::vector<Compilation>> file_compilations(const fs::path& source, const fs::path& store, u8 groups) {
   if (const auto kept = approval_in(source)) {
-    if (!store.empty()) KEELHOLD_TRY(copy_listed(kept->list, source, store));
-    return kept->list.compilations;
+    const ImageList list = first_groups_of(kept->list, groups);
+    if (!store.empty()) KEELHOLD_TRY(copy_listed(list, source, store));
+    return list.compilations;
   }
   std::vector<std::future<Expected<Compilation>>> filing;
   for (const fs::path& folder : entries_of(source))
-    filing.push_back(std::async(std::launch::async, file_compilation, folder, store));
+    filing.push_back(std::async(std::launch::async, file_compilation, folder, store, groups));
   std::vector<Compilation> compilations;
   for (auto& one : filing) {
     const auto compilation = one.get();
@@ -213,24 +222,26 @@ Expected<ImageList> list_in_force(const Cluster& cluster, const fs::path& store)
 }
 
 Expected<ImageList> file_images(const Cluster& cluster, const fs::path& source, const fs::path& store) {
-  const auto compilations = file_compilations(source, store);
+  const auto compilations = file_compilations(source, store, seat_groups(cluster));
   KEELHOLD_TRY(compilations);
   const auto last = list_in_force(cluster, store);
   KEELHOLD_TRY(last);
   const ImageList list{last->version + 1, *compilations, last->version};
-  KEELHOLD_TRY(check_diversity(list));
+  KEELHOLD_TRY(check_diversity(cluster, list));
   return list;
 }
 
-Expected<ImageList> carry_images(const Cluster& lost, const fs::path& source, const fs::path& store) {
+Expected<ImageList> carry_images(const Cluster& lost, const Thresholds& thresholds, const fs::path& source, const fs::path& store) {
   const auto last = load_approval(lost, source / approval_name);
   KEELHOLD_TRY(last);
-  KEELHOLD_TRY(copy_listed(last->list, source, store));
-  return ImageList{1, last->list.compilations};
+  const ImageList list = first_groups_of(last->list, seat_groups(thresholds));
+  KEELHOLD_TRY(check_diversity(thresholds, list));
+  KEELHOLD_TRY(copy_listed(list, source, store));
+  return list;
 }
 
-Expected<std::vector<Compilation>> compilations_in(const fs::path& source) {
-  return file_compilations(source, {});
+Expected<std::vector<Compilation>> compilations_in(const Thresholds& thresholds, const fs::path& source) {
+  return file_compilations(source, {}, seat_groups(thresholds));
 }
 
 Expected<> check_runnable(const ImageList& list, const fs::path& store, bool is_drill) {
@@ -242,7 +253,7 @@ Expected<> check_runnable(const ImageList& list, const fs::path& store, bool is_
 
 Expected<> check_runnable(const fs::path& source, bool is_drill) {
   if (const auto kept = approval_in(source)) return check_runnable(kept->list, source, is_drill);
-  const auto compilations = compilations_in(source);
+  const auto compilations = file_compilations(source, {}, std::numeric_limits<u8>::max());
   KEELHOLD_TRY(compilations);
   return check_each(*compilations, [&](const Compilation& compilation) {
     return check_links(compilation, is_drill, [&](const ImageFile& file) {
@@ -265,7 +276,7 @@ Expected<> install_approval(const Cluster& cluster, const Approval& approval, co
   if (!follows(list, *last) && encode(list) != encode(*last)) {
     return failure("list {} has been approved since this was proposed: propose it again", last->version);
   }
-  KEELHOLD_TRY(check_diversity(list));
+  KEELHOLD_TRY(check_diversity(cluster, list));
   KEELHOLD_TRY(check_each(list.compilations, [&](const Compilation& compilation) -> Expected<> {
     for (const ImageFile& file : files_in({.compilations = {compilation}})) {
       if (const auto bytes = load_approved(store, file); !bytes)
@@ -287,7 +298,7 @@ Expected<> import_images(const Cluster& cluster, const Approval& first, const st
                          : Approval{};
   KEELHOLD_TRY(later);
   const Approval& approval = later->list.version > first.list.version ? *later : first;
-  KEELHOLD_TRY(check_diversity(approval.list));
+  KEELHOLD_TRY(check_diversity(cluster, approval.list));
   for (const ImageFile& file : files_in(approval.list)) {
     const auto is_program_of = [&](Role role) { return file.name == object_name(role); };
     if (file.name.ends_with(".o") && std::ranges::none_of(roles, is_program_of)) continue;
@@ -342,7 +353,7 @@ Expected<> ApprovedImages::refresh() {
 
 Expected<> ApprovedImages::check_programs(const ImageList& list) const {
   std::set<const ImageFile*> checked;  // variants share their programs
-  for (const Variant& variant : variants_for(list, seat_)) {
+  for (const Variant& variant : variants_for(cluster_, list, seat_)) {
     for (const ImageFile& file : variant.compilation->programs) {
       if (file.name == object_name(role_) && checked.insert(&file).second)
         KEELHOLD_TRY(load_approved(store_, file));
@@ -358,7 +369,7 @@ Expected<> ApprovedImages::adopt() {
   KEELHOLD_TRY(approval);
   const bool may_replace = follows(approval->list, list_) || approval->list.withdraws == digest_of(list_);
   if (approval->list.version > list_.version && may_replace) {
-    KEELHOLD_TRY(check_diversity(approval->list));
+    KEELHOLD_TRY(check_diversity(cluster_, approval->list));
     // A list reaches all seats at once, so one that came without its programs would stop them all.
     if (!approval->list.withdraws) KEELHOLD_TRY(check_programs(approval->list));
     list_ = approval->list;
@@ -369,9 +380,9 @@ Expected<> ApprovedImages::adopt() {
   return {};
 }
 
-Expected<Image> link_image(const ImageList& list, const fs::path& store, Seat seat,
+Expected<Image> link_image(const Thresholds& thresholds, const ImageList& list, const fs::path& store, Seat seat,
                            const std::string& variant, Role role, const LayoutSeed& layout) {
-  const std::vector<Variant> variants = variants_for(list, seat);
+  const std::vector<Variant> variants = variants_for(thresholds, list, seat);
   const auto listed = std::ranges::find(variants, variant, &Variant::name);
   if (listed == variants.end())
     return failure("the operators do not approve the variant {:?} for seat {}", variant, seat);
@@ -380,7 +391,7 @@ Expected<Image> link_image(const ImageList& list, const fs::path& store, Seat se
   if (file == programs.end()) return failure("the variant {:?} has no {}", variant, object_name(role));
   const auto object = load_approved(store, *file);
   KEELHOLD_TRY(object);
-  if (built_for_group(*object) != group_of(seat))
+  if (built_for_group(*object) != group_of(thresholds, seat))
     return failure("the variant {:?} was not built for seat {}", variant, seat);
   const auto allocator = load_approved(store, *listed->allocator);
   KEELHOLD_TRY(allocator);

@@ -36,17 +36,17 @@ bool follows(const ImageList& list, const ImageList& last);
 Expected<ImageList> list_in_force(const Cluster& cluster, const std::filesystem::path& store);
 
 // Files `source`/<compilation>/{<program>.o,<allocator>.a} in the store. Returns the list that would approve
-// those and no others. If `source` is another store, they are the ones in its list.
+// those that the cluster's seats need, and no others. If `source` is another store, they are the ones in its list.
 Expected<ImageList> file_images(const Cluster& cluster, const std::filesystem::path& source,
                                 const std::filesystem::path& store);
 
 // Files the programs of the list that is in force in `source`, the store of the cluster `lost`. Returns a
-// first list that would approve them again.
-Expected<ImageList> carry_images(const Cluster& lost, const std::filesystem::path& source,
+// first list that would approve them again, for seats with those thresholds.
+Expected<ImageList> carry_images(const Cluster& lost, const Thresholds& thresholds, const std::filesystem::path& source,
                                  const std::filesystem::path& store);
 
 // What file_images() would list. It writes nothing.
-Expected<std::vector<Compilation>> compilations_in(const std::filesystem::path& source);
+Expected<std::vector<Compilation>> compilations_in(const Thresholds& thresholds, const std::filesystem::path& source);
 
 // Fails unless every compilation has a program for each role, and each of its files goes through the linker.
 // Only a drill may run programs that have the drills' back door.
@@ -72,7 +72,7 @@ struct Image {
 };
 
 // Checks the variant's files against the list, and links them. It takes too long for an event loop.
-Expected<Image> link_image(const ImageList& list, const std::filesystem::path& store, Seat seat,
+Expected<Image> link_image(const Thresholds& thresholds, const ImageList& list, const std::filesystem::path& store, Seat seat,
                            const std::string& variant, Role role, const LayoutSeed& layout);
 
 // One host's view of a store.
@@ -89,6 +89,7 @@ class ApprovedImages {
   // cannot be remembered, as on a full disk, is in force all the same, and this fails until it has been.
   Expected<> refresh();
 
+  const Thresholds& thresholds() const { return cluster_; }
   const ImageList& list() const { return list_; }
   // At the last refresh(), the store's list was not list().
   bool ignores_store() const { return ignores_store_; }

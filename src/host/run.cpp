@@ -53,10 +53,10 @@ struct Programs {
 };
 
 // It blocks.
-Expected<Programs> link_programs(const AgentConfig& config, const std::filesystem::path& home,
+Expected<Programs> link_programs(const Thresholds& thresholds, const AgentConfig& config, const std::filesystem::path& home,
                                  const ImageList& list, const std::string& variant) {
   const auto link = [&] {
-    return link_image(list, config.images, config.seat, variant, config.role, random_bytes<LayoutSeed>());
+    return link_image(thresholds, list, config.images, config.seat, variant, config.role, random_bytes<LayoutSeed>());
   };
   auto image = link();
   KEELHOLD_TRY(image);
@@ -130,7 +130,7 @@ class Host final : public Machine {
 
   std::vector<std::string> approved_variants() override {
     std::vector<std::string> names;
-    for (const Variant& variant : variants_for(images_.list(), config_.seat)) names.push_back(variant.name);
+    for (const Variant& variant : variants_for(images_.thresholds(), images_.list(), config_.seat)) names.push_back(variant.name);
     return names;
   }
 
@@ -149,8 +149,8 @@ class Host final : public Machine {
     linking_[bay] = {order.variant, list.version};
     loop_.run(
         Queue::compute,
-        [&config = config_, &home = home_, list, variant = order.variant] {
-          return link_programs(config, home, list, variant);
+        [thresholds = images_.thresholds(), &config = config_, &home = home_, list, variant = order.variant] {
+          return link_programs(thresholds, config, home, list, variant);
         },
         [this, bay](Expected<Programs> programs) { linking_.at(bay).programs = std::move(programs); });
     return false;

@@ -137,7 +137,7 @@ def _is_in_journal(receipt: Receipt) -> bool:
 def _is_attested(genesis: Genesis, known: list[WardenList], receipt: Receipt) -> bool:
     endorsements = receipt.endorsements
     seats = {one.seat for one in endorsements}
-    if len(seats) <= (len(genesis.wardens) - 1) // 3 or len(seats) != len(endorsements):
+    if len(seats) <= genesis.faults or len(seats) != len(endorsements):
         return False
     if not all(_is_genuine(genesis, one, receipt.header.digest) for one in endorsements):
         return False

@@ -15,6 +15,7 @@ DIGEST = KEY = 32
 SIGNATURE = 64
 IPV6_MARK = 0xffffffff
 RENUMBERING_TAG = b"\2"
+FAULTS_TAG = b"\xff"
 
 
 class Malformed(Exception):
@@ -91,6 +92,7 @@ class Genesis(NamedTuple):
     invented_entries: int
     digest: bytes
     leaps: list[tuple[int, ...]]  # an index in the journal, and the position that a recovery gave it
+    faults: int  # how many seats may be hostile
 
     def position_of(self, index: int) -> int:
         return index + max((position - start for start, position in self.leaps if start <= index), default=0)
@@ -162,17 +164,28 @@ def _read_leaps_of_descent(reader: Reader) -> list[tuple[int, ...]]:
     return leaps
 
 
+def _faults_of(seats: int, stated: int | None) -> int:
+    """There are 3f + 2k + 1 seats, and f is stated unless k is 0."""
+    faults = (seats - 1) // 3 if stated is None else stated
+    extra = seats - 3 * faults - 1
+    if faults < 1 or extra < 0 or extra % 2 or (extra == 0) != (stated is None):
+        raise Malformed
+    return faults
+
+
 def read_genesis(reader: Reader) -> Genesis:
     start = reader.offset
     reader.take(DIGEST)  # salt
+    stated_faults = reader.number("B") if reader.skip(FAULTS_TAG) else None
     wardens = reader.many(lambda: _read_seat(reader))
+    faults = _faults_of(len(wardens), stated_faults)
     operators = reader.many(lambda: reader.take(KEY))
     threshold, _opening, max_lease, _handover_gap, segment_bits = reader.unpack("H 24s q q B")
     reader.unpack("Q Q 32s 32s")  # two triggers of checkpoints, the gateways' keys, the clerk
     leaps = _read_leaps_of_descent(reader) if reader.flag() else []
     _seed, segments, _ends = reader.unpack("Q Q q") if reader.flag() else (0, 0, 0)
     return Genesis(wardens, operators, threshold, max_lease, segments << segment_bits, reader.digest_since(start, "keelhold/genesis/1"),
-                   leaps)
+                   leaps, faults)
 
 
 def read_warden_list(reader: Reader) -> WardenList:

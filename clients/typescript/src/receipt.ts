@@ -128,9 +128,8 @@ function isInJournal({ position, leaf, path, header }: Receipt): boolean {
 }
 
 function isAttested(genesis: Genesis, known: Wardens[], { header, endorsements }: Receipt): boolean {
-  const f = Math.floor((genesis.seats.length - 1) / 3);
   const seats = new Set(endorsements.map(({ lease }) => lease.seat));
-  if (seats.size <= f || seats.size !== endorsements.length) return false;
+  if (seats.size <= genesis.faults || seats.size !== endorsements.length) return false;
   if (!endorsements.every((endorsement) => isGenuine(genesis, endorsement, header.digest))) return false;
   // Any of the leases may bring the news that another's warden has been replaced.
   const appointments = [...known, ...endorsements.map(({ lease }) => lease.wardens)].flatMap((one) => one.appointments);

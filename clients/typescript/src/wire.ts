@@ -94,6 +94,18 @@ function readSeatCharter(r: Reader) {
   };
 }
 
+const FAULTS_TAG = 0xff;
+
+/** There are 3f + 2k + 1 seats, and f is stated unless k is 0. */
+function readSeats(r: Reader) {
+  const stated = r.skip(FAULTS_TAG) ? r.u8() : undefined;
+  const seats = r.list(() => readSeatCharter(r));
+  const faults = stated ?? Math.floor((seats.length - 1) / 3);
+  const extra = seats.length - 3 * faults - 1;
+  if (faults < 1 || extra < 0 || extra % 2 !== 0 || (extra === 0) !== (stated === undefined)) throw new Malformed();
+  return { faults, seats };
+}
+
 const RENUMBERING_TAG = 2;
 
 function readRenumbering(r: Reader) {
@@ -125,7 +137,7 @@ function readDescent(r: Reader) {
 export function readGenesis(r: Reader) {
   return r.hashed("keelhold/genesis/1", () => ({
     salt: r.digest(),
-    seats: r.list(() => readSeatCharter(r)),
+    ...readSeats(r),
     operators: r.list(r.key),
     operatorThreshold: r.u16(),
     opening: { accounts: r.u64(), gateways: r.u32(), institutions: r.u32(), balance: r.u64() },

@@ -136,7 +136,7 @@ class UpgradeCommand {
     if (upgrade->terms != terms)
       return failure("{} has other findings than these: do not sign or apply it", file.string());
     if (!options_.images) return {};
-    const auto compilations = compilations_in(*options_.images);
+    const auto compilations = compilations_in(cluster_, *options_.images);
     KEELHOLD_TRY(compilations);
     if (encode(*compilations) == encode(upgrade->images.compilations)) return {};
     return failure("{} approves other images than those in {}", file.string(), options_.images->string());

@@ -1,13 +1,16 @@
 """A cluster of real processes on this machine."""
 
+import math
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
+from functools import cached_property
 
+from .images import images_for_groups
 from .load import Load
 from .processes import Process, families, paused, processes_in
-from .programs import KEELHOLD, check_records, from_json, keelhold, run
+from .programs import BUILD, KEELHOLD, check_records, from_json, keelhold, run
 from .trace import Row, Shape, mixed_rows
 from .waiting import PATIENCE_S, wait_until
 
@@ -15,6 +18,11 @@ from .waiting import PATIENCE_S, wait_until
 LIGHT_RATE = 100
 NEWEST_VERSION = 3
 STAND_IN_S = 6
+
+
+def most_faults(replicas):
+    """The largest f for which there are 3f+2k+1."""
+    return max((f for f in range(replicas) if 3 * f < replicas and (replicas - f) % 2), default=0)
 
 
 class Cluster:
@@ -25,11 +33,18 @@ class Cluster:
         self.dir = home / "cluster"
         self.shape = shape
         self.replicas = replicas
-        self.f = (replicas - 1) // 3
+        self.f = flags.get("faults") or most_faults(replicas)
+        self.spares = (replicas - 3 * self.f - 1) // 2
         self._flags = {**asdict(shape), "replicas": replicas, **flags}
         self._loads = []
         self._by_hand = home / "by-hand.record"
         self._keys_sent = set()
+
+    @cached_property
+    def images(self):
+        """With a compilation for each group of its seats."""
+        built = BUILD / ("images-drill" if self._flags.get("drill") else "images")
+        return images_for_groups(built, self.home / "built-images", math.ceil(self.replicas / self.f))
 
     def run(self, command, *arguments, **options):
         """keelhold COMMAND --dir D ARGUMENTS; pass check=False if it may fail."""
@@ -41,6 +56,8 @@ class Cluster:
     def up(self, *more_flags):
         """Creates the cluster, or starts it again."""
         flags = [] if self.dir.exists() and any(self.dir.iterdir()) else _as_arguments(self._flags)
+        if flags and self.spares and "images" not in self._flags:
+            flags += ["--images", self.images]
         run(self.program, ["up", "--dir", self.dir, "--detach", *flags, *more_flags], check=True)
         if flags and self._version > 2:
             self.raise_version(self._version)

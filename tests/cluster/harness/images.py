@@ -5,6 +5,7 @@ import shutil
 import subprocess
 
 SEAT_GROUPS = 4
+GROUP_MARK = re.compile(rb"(?<=keelhold_seat_group_)\d")
 
 
 def copy_compilation(source, target, group=None):
@@ -13,16 +14,28 @@ def copy_compilation(source, target, group=None):
     for program in target.glob("*.o"):
         content = program.read_bytes()
         if group is not None:
-            content = re.sub(rb"(?<=keelhold_seat_group_)\d", b"%d" % group, content)
+            content = GROUP_MARK.sub(b"%d" % group, content)
         program.write_bytes(content + target.name.encode())
 
 
-def small_images(target, prefix):
+def images_for_groups(source, target, groups):
+    """Those of `source`. Copies of its first stand in for what only `make spare-seats` builds, unless that has been run."""
+    target.mkdir()
+    missing = set(range(groups))
+    for compilation in source.iterdir():
+        (target / compilation.name).symlink_to(compilation)
+        missing.discard(int(GROUP_MARK.search((compilation / "keelhold-vault.o").read_bytes())[0]))
+    for group in missing:
+        copy_compilation(source / "clang", target / f"stand-in{group}", group)
+    return target
+
+
+def small_images(target, prefix, groups=SEAT_GROUPS):
     """Programs that link and do nothing, for a cluster that is not started on them."""
     source = 'char marks[] = "keelhold_seat_group_0 keelhold_stores_format_3_"; int main(void) { return 0; }'
     program = subprocess.run(["clang-19", "-fPIE", "-c", "-xc", "-", "-o", "-"], input=source.encode(),
                              capture_output=True, check=True).stdout
-    for group in range(SEAT_GROUPS):
+    for group in range(groups):
         folder = target / f"{prefix}{group}"
         folder.mkdir(parents=True)
         for role in "replica", "vault", "door":

@@ -176,9 +176,10 @@ class VectorWriter {
     add_replaced_wardens();
     add_weak_keys();
     add_format_3();
+    add_spare_seats();
     Json genesis;
     for (const auto& [name, forge] :
-         {std::pair("four", &four_), {"seven", &seven_}, {"recovered", &recovered_}}) {
+         {std::pair("four", &four_), {"seven", &seven_}, {"recovered", &recovered_}, {"eight", &eight_}, {"nine", &nine_}}) {
       genesis[name] = to_hex(encode(forge->cluster().genesis()));
     }
     return {{"genesis", genesis}, {"receipts", receipts_}};
@@ -219,6 +220,14 @@ class VectorWriter {
     add("three of seven", "proved",
         seven_.receipt({seven_.seat(0), seven_.seat(4), seven_.seat(6)}))["genesis"] = "seven";
     add("a recovered cluster", "proved", recovered_.good())["genesis"] = "recovered";
+  }
+
+  // A third of eight seats is two, but f is 1.
+  void add_spare_seats() {
+    add("two of eight", "proved", eight_.receipt({eight_.seat(2), eight_.seat(7)}))["genesis"] = "eight";
+    add("one of eight", "not_attested", eight_.receipt({eight_.seat(7)}))["genesis"] = "eight";
+    add("three of nine", "proved", nine_.receipt({nine_.seat(0), nine_.seat(4), nine_.seat(8)}))["genesis"] = "nine";
+    add("two of nine", "not_attested", nine_.good())["genesis"] = "nine";
   }
 
   void add_wrong_texts() {
@@ -366,6 +375,8 @@ class VectorWriter {
   Forge four_{genesis_of(4)};
   Forge new_{genesis_of(4), 2};
   Forge seven_{genesis_of(7)};
+  Forge eight_{genesis_of(8)};
+  Forge nine_{genesis_of(9)};
   Forge recovered_{genesis_of(4, Descent{.origin = four_.cluster().id(),
                                          .survivors = {0, 2},
                                          .trusted = 2,

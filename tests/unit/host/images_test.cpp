@@ -38,7 +38,7 @@ class ImagesTest : public testing::Test {
   Expected<> approve(const std::string& name) { return install(sign(propose(name))); }
 
   Expected<Image> load(const ApprovedImages& images, const std::string& name, Role role, u8 layout = 0) {
-    return link_image(images.list(), store_, 0, name + "0-a", role, {layout});
+    return link_image(cluster_.cluster(), images.list(), store_, 0, name + "0-a", role, {layout});
   }
 
   ApprovedImages start_host() { return {cluster_.cluster(), 0, Role::replica, store_, scratch_.path / "memory"}; }
@@ -97,7 +97,7 @@ TEST_F(ImagesTest, NorDoesAWithdrawalBringBackImagesThatWereWithdrawn) {
 TEST_F(ImagesTest, AListWhoseProgramIsDamagedIsRefusedAndTheLastOneStays) {
   ASSERT_TRUE(approve("one"));
   const ImageList list = propose("two");
-  const Image image = link_image(list, store_, 0, "two0-a", Role::replica, {}).value();
+  const Image image = link_image(cluster_.cluster(), list, store_, 0, "two0-a", Role::replica, {}).value();
   fs::resize_file(image.path.string() + ".o", 1000);
   EXPECT_FALSE(install(sign(list)));
   ApprovedImages images = start_host();
@@ -110,7 +110,7 @@ TEST_F(ImagesTest, AHostKeepsItsListUntilItCanReadTheNextOnesPrograms) {
   ApprovedImages images = start_host();
   ASSERT_TRUE(images.refresh());
   const ImageList list = propose("two");
-  fs::remove(link_image(list, store_, 0, "two0-a", Role::replica, {}).value().path.string() + ".o");
+  fs::remove(link_image(cluster_.cluster(), list, store_, 0, "two0-a", Role::replica, {}).value().path.string() + ".o");
   ASSERT_TRUE(store_file(store_ / "approved", encode(sign(list)), Readers::everyone));
   EXPECT_FALSE(images.refresh());
   EXPECT_TRUE(images.ignores_store());
@@ -272,32 +272,47 @@ TEST_F(ImagesTest, ALayoutAlwaysGivesTheSameProgramAndAnotherLayoutMovesItsCode)
 
 // A crash can only make a warden order another variant, so this covers every order of crashes.
 TEST_F(ImagesTest, WhateverWardensOrderAtMostFSeatsCanRunACompilation) {
+  write_images(scratch_.path / "one", "one", object_, 8);
   write_compilation(scratch_.path / "one" / "extra", 2, object_);
-  const ImageList list = propose("one");
-  for (const std::size_t faults : {1, 2, 3, 4}) {
+  for (const auto& [size, groups] : {std::pair<Seat, u8>(4, 4), {7, 4}, {10, 4}, {13, 4}, {6, 6}, {8, 8}, {9, 5}}) {
+    const TestCluster sized({.seats = size});
+    const Cluster& cluster = sized.cluster();
+    const ImageList list = file_images(cluster, scratch_.path / "one", store_).value();
+    EXPECT_EQ(list.compilations.size(), groups + 1U);
     std::map<std::string, std::set<Seat>> seats_of;
-    for (Seat seat = 0; seat < 3 * faults + 1; ++seat) {
-      EXPECT_GE(variants_for(list, seat).size(), 2U);
-      for (const Variant& offered : variants_for(list, seat))
+    for (Seat seat = 0; seat < size; ++seat) {
+      EXPECT_GE(variants_for(cluster, list, seat).size(), 2U);
+      for (const Variant& offered : variants_for(cluster, list, seat))
         seats_of[offered.compilation->name].insert(seat);
       for (const Compilation& ordered : list.compilations) {
-        if (link_image(list, store_, seat, ordered.name + "-b", Role::replica, {}))
+        if (link_image(cluster, list, store_, seat, ordered.name + "-b", Role::replica, {}))
           seats_of[ordered.name].insert(seat);
       }
     }
-    EXPECT_EQ(seats_of.size(), 5U);
-    for (const auto& [name, seats] : seats_of) EXPECT_LE(seats.size(), faults) << name;
+    EXPECT_EQ(seats_of.size(), groups + 1U);
+    for (const auto& [name, seats] : seats_of) EXPECT_LE(seats.size(), cluster.f()) << name << " of " << size;
   }
+}
+
+TEST_F(ImagesTest, SpareSeatsAreRefusedWithoutCompilationsOfTheirOwn) {
+  write_images(scratch_.path / "one", "one", object_);
+  const auto list = file_images(TestCluster({.seats = 9}).cluster(), scratch_.path / "one", store_);
+  ASSERT_FALSE(list);
+  EXPECT_TRUE(list.error().message.ends_with("`make spare-seats` builds")) << list.error().message;
+  EXPECT_TRUE(check_compilations_suffice(Thresholds::of(15, 2).value()));
+  EXPECT_FALSE(check_compilations_suffice(Thresholds::of(10, 1).value()));
 }
 
 TEST_F(ImagesTest, AListThatCannotKeepSeatsApartIsRefusedEvenIfItIsSigned) {
   const ImageList sound = propose("one");
-  std::vector<ImageList> unsound(5, sound);
+  std::vector<ImageList> unsound(6, sound);
   unsound[0].compilations.pop_back();
   unsound[1].compilations[1].programs = sound.compilations[0].programs;
   unsound[2].compilations[2].allocators.pop_back();
   unsound[3].compilations[3].programs.pop_back();
   unsound[4].compilations[0].allocators[1] = sound.compilations[0].allocators[0];
+  unsound[5].compilations.push_back(propose("two").compilations[0]);
+  unsound[5].compilations.back().seat_group = 4;
   for (const ImageList& list : unsound) {
     EXPECT_FALSE(install(sign(list)));
     ASSERT_TRUE(store_file(store_ / "approved", encode(sign(list)), Readers::everyone));
@@ -311,9 +326,9 @@ TEST_F(ImagesTest, AListThatCannotKeepSeatsApartIsRefusedEvenIfItIsSigned) {
 // Seat 0's hosts may still have the list before.
 TEST_F(ImagesTest, ALaterListCannotMoveACompilationToOtherSeats) {
   ImageList list = propose("one");
-  ASSERT_TRUE(link_image(list, store_, 0, "one0-a", Role::replica, {}));
+  ASSERT_TRUE(link_image(cluster_.cluster(), list, store_, 0, "one0-a", Role::replica, {}));
   std::swap(list.compilations[0].seat_group, list.compilations[1].seat_group);
-  EXPECT_FALSE(link_image(list, store_, 1, "one0-a", Role::replica, {}));
+  EXPECT_FALSE(link_image(cluster_.cluster(), list, store_, 1, "one0-a", Role::replica, {}));
 }
 
 }  // namespace
