@@ -5,8 +5,8 @@
 #include <sstream>
 
 #include "cli/options.hpp"
-#include "cluster/changeover.hpp"
 #include "cluster/local.hpp"
+#include "cluster/next_cluster.hpp"
 #include "cluster/plain_words.hpp"
 #include "disaster/findings.hpp"
 #include "os/clock.hpp"
@@ -46,21 +46,24 @@ Expected<> add_named(const char* flag, const std::vector<std::string>& named, Ro
 
 Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost) {
   const bool names_none = options.survivors.empty() && options.stores.empty();
-  const auto own = survivors_in(lost);
-  KEELHOLD_TRY(own);
-  auto survivors = names_none ? own : Survivors{};
-  KEELHOLD_TRY(add_named("--survivor", options.survivors, Role::replica, *survivors));
-  KEELHOLD_TRY(add_named("--store", options.stores, Role::vault, *survivors));
-  survivors->ignored = {options.ignored.begin(), options.ignored.end()};
-  KEELHOLD_TRY(check_every_disk_is_read(lost, *survivors));
-  for (const Seat seat : options.ignored) survivors->directories.erase(seat);
-  survivors->trusted = options.trusted;
-  survivors->accepted_locks = {options.accepted_locks.begin(), options.accepted_locks.end()};
-  survivors->leave_out_unconfirmed = options.leave_out_unconfirmed;
-  survivors->keep_stores = options.keep_stores || options.accept_lost_history;
-  survivors->accept_lost_history = options.accept_lost_history;
-  survivors->date = Clock().now();
-  survivors->accept_damage = options.accept_damage || options.only_examine;
+  const auto cluster = load_cluster(lost.genesis());
+  KEELHOLD_TRY(cluster);
+  const Inventory machine(*cluster, lost, Inventory::Formats::current);
+  Survivors survivors = names_none ? survivors_in(machine) : Survivors{};
+  KEELHOLD_TRY(add_named("--survivor", options.survivors, Role::replica, survivors));
+  KEELHOLD_TRY(add_named("--store", options.stores, Role::vault, survivors));
+  survivors.ignored = {options.ignored.begin(), options.ignored.end()};
+  if (!survivors.ignored.empty() && *survivors.ignored.rbegin() >= machine.seats())
+    return failure("--ignore-seat: seat {} is not among the survivors", *survivors.ignored.rbegin());
+  KEELHOLD_TRY(check_every_disk_is_read(machine, survivors));
+  for (const Seat seat : options.ignored) survivors.directories.erase(seat);
+  survivors.trusted = options.trusted;
+  survivors.accepted_locks = {options.accepted_locks.begin(), options.accepted_locks.end()};
+  survivors.leave_out_unconfirmed = options.leave_out_unconfirmed;
+  survivors.keep_stores = options.keep_stores || options.accept_lost_history;
+  survivors.accept_lost_history = options.accept_lost_history;
+  survivors.date = Clock().now();
+  survivors.accept_damage = options.accept_damage || options.only_examine;
   return survivors;
 }
 
@@ -150,7 +153,7 @@ void warn_of_earlier_run() {
 Expected<> recover_here(const Options& options, const ClusterDirectory& directory, Output& output) {
   const auto reservation = reserve_local(directory);
   KEELHOLD_TRY(reservation);
-  KEELHOLD_TRY(withdraw_unbegun_changeover(directory));
+  KEELHOLD_TRY(NextCluster(directory).withdraw_if_unmoved());
   Expected<Survivors> survivors;
   if (!fs::exists(directory.recovery_mark())) {
     const auto plan = load_plan(directory.plan());

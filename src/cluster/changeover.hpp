@@ -1,38 +1,48 @@
 #pragma once
 
-// Puts a recovered cluster into a directory. It is made aside, in ClusterDirectory::next_cluster(), and
-// marked once it is whole. Then what it replaces is moved into a folder of its own, and its parts are moved
-// in. There is no way back from the first move.
-
-#include "cluster/directory.hpp"
+#include "cluster/inventory.hpp"
 
 namespace keelhold {
 
-struct Changeover {
-  std::string kept;  // the folder for the cluster that it replaces; empty if there is none
-  bool keeps_stores = false;
+// Moves the files with certain names out of a folder and into another, so that new ones can take their
+// place. It may be killed at any write. Its stage is on the disk, and either direction goes on from any.
+class Changeover {
+ public:
+  enum class Stage : u8 {
+    untouched,  // the old files are in their folder
+    gathering,  // they are being moved, either way, so each is there or beside `kept`, in a `.partial` folder
+    set_aside,  // `kept` has them all. Whatever bears one of the names in the folder is new
+  };
+
+  // The first name is moved first, also across a power cut.
+  Changeover(std::filesystem::path folder, std::filesystem::path kept, std::vector<std::string> names);
+
+  Stage stage() const;
+  const std::filesystem::path& kept() const { return kept_; }
+  std::filesystem::path gathering() const;
+  const std::vector<std::string>& names() const { return names_; }
+  // The folders that now hold the old files.
+  std::vector<std::filesystem::path> old_places() const;
+
+  // Fails, and names the place, if a move would fail or carry off a mount or a link: see os/movable.hpp.
+  Expected<> check_can_move() const;
+  // Likewise if a volume of the old files seems not to be mounted.
+  Expected<> check_no_volume_is_away(const Inventory& inventory) const;
+
+  // Afterwards the stage is `set_aside`.
+  Expected<> set_aside() const;
+  // Only in that stage. The last name goes first.
+  Expected<> remove_new_files() const;
+  // Afterwards it is `untouched`, and any new files are gone.
+  Expected<> put_back() const;
+
+ private:
+  std::filesystem::path folder_;
+  std::filesystem::path kept_;
+  std::vector<std::string> names_;
 };
 
-// Checks all that could make finish_changeover() fail or do harm, and then leaves an empty place to work in.
-Expected<> begin_changeover(const ClusterDirectory& directory, const Changeover& changeover);
-
-// Removes what has been made aside. Fails, and removes nothing, if anything there is not a recovery's own.
-Expected<> discard_next_cluster(const ClusterDirectory& directory);
-
-// For a new directory that gets the gateways' keys. It needs their notes too, or a repeat there would pay
-// again.
-Expected<> copy_gateways_notes(const ClusterDirectory& from, const ClusterDirectory& to);
-
-// Syncs the new cluster, and marks it.
-Expected<> commit_changeover(const ClusterDirectory& directory, const Changeover& changeover);
-
-// Takes the mark back if none of the old cluster has been moved. Its units may have started it since.
-Expected<> withdraw_unbegun_changeover(const ClusterDirectory& directory);
-
-// Checks again, and moves the parts. It may be repeated, wherever it was cut short.
-Expected<> finish_changeover(const ClusterDirectory& directory);
-
-// Where a part of the directory's newest cluster is, even while a changeover is unfinished.
-std::filesystem::path newest_part(const ClusterDirectory& directory, const std::filesystem::path& part);
+// Makes the folder if it is missing, and its entries durable.
+Expected<> sync_names(const std::filesystem::path& folder);
 
 }  // namespace keelhold

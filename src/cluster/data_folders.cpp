@@ -12,7 +12,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Several times what a host has. A link may lead to a whole machine's files.
+// Several times what a host has. An intruder chooses what is on its disk, and a link may lead to a whole
+// machine's files.
 constexpr std::size_t max_folders = 4096;
 // A store's reader opens the folders of a kind and a level by their paths, so those two may be links.
 constexpr int linkable_store_levels = 2;
@@ -61,6 +62,21 @@ bool is_never_read(const fs::path& folder) {
   return folder.filename().native().starts_with(before_upgrade_name) || folder.filename() == "lost+found";
 }
 
+Expected<std::set<fs::path>> plain_folders_under(const fs::path& root, int max_depth) try {
+  std::set<fs::path> folders{root};
+  for (fs::recursive_directory_iterator entry(root), end; entry != end; ++entry) {
+    if (entry.depth() >= max_depth || entry->is_symlink() || !entry->is_directory() ||
+        is_never_read(*entry)) {
+      entry.disable_recursion_pending();
+    } else if (folders.insert(*entry); folders.size() > max_folders) {
+      return failure("{} has too many folders: name its disks one by one", root.string());
+    }
+  }
+  return folders;
+} catch (const fs::filesystem_error& error) {
+  return unsearchable(error, root);
+}
+
 Expected<DataFolders> data_folders_under(const fs::path& root,
                                          const std::function<bool(const fs::path&)>& is_left_out) try {
   std::set<fs::path> seen;
@@ -97,7 +113,9 @@ Expected<DataFolders> data_folders_under(const fs::path& root,
 Expected<std::set<fs::path>> entries_of(const fs::path& folder) try {
   KEELHOLD_TRY(check_leads_somewhere(folder));
   if (!fs::exists(folder)) return std::set<fs::path>{};
-  return std::set<fs::path>(fs::directory_iterator(folder), {});
+  std::set<fs::path> entries(fs::directory_iterator(folder), {});
+  entries.erase(folder / "lost+found");
+  return entries;
 } catch (const fs::filesystem_error& error) {
   return unsearchable(error, folder);
 }

@@ -1,6 +1,6 @@
 #include "cluster/recover.hpp"
 
-#include "cluster/changeover.hpp"
+#include "cluster/next_cluster.hpp"
 #include "cluster/provision.hpp"
 #include "cluster/signs_of_life.hpp"
 #include "history/file_store.hpp"
@@ -132,13 +132,14 @@ Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, con
   const auto plan = adapt(asked, *cluster, lost);
   KEELHOLD_TRY(plan);
   const ClusterDirectory next(directory.next_cluster());
-  const Changeover changeover{directory.root() == lost.root() ? kept_name(cluster->id()) : "", survivors.keep_stores};
-  KEELHOLD_TRY(begin_changeover(directory, changeover));
+  const NextCluster successor(directory);
+  const NextCluster::Replacement replacement{directory.root() == lost.root() ? kept_name(cluster->id()) : "", survivors.keep_stores};
+  KEELHOLD_TRY(successor.begin(replacement));
   // Such a cluster is started by `up`, and no machine joins it.
   const bool is_local = directory.root() == lost.root() || (plan->one_machine && !plan->keys);
   const Expected<> linked = survivors.keep_stores && is_local ? link_stores(lost, survivors, next) : Expected<>{};
   if (const auto founding = linked.and_then([&] { return found(*cluster, lost, survivors, *plan, images, next); }); !founding) {
-    KEELHOLD_TRY(discard_next_cluster(directory));
+    KEELHOLD_TRY(successor.discard());
     return tl::unexpected(founding.error());
   }
   if (is_local) KEELHOLD_TRY(provision(next, {}));
@@ -159,7 +160,7 @@ Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, con
   }
   // It may have been started while its journal was executed again.
   KEELHOLD_TRY(check_silent(*cluster, lost));
-  return commit_changeover(directory, changeover);
+  return successor.commit(replacement);
 }
 
 bool has_keys(const Motion& motion, const Founding& founding, const PlanKeys& keys) {
@@ -179,13 +180,13 @@ Expected<> check_is_repeat(const ClusterDirectory& lost, const Survivors& surviv
   const auto cluster = load_cluster(lost.genesis());
   KEELHOLD_TRY(cluster);
   KEELHOLD_TRY(check_silent(*cluster, lost));
-  KEELHOLD_TRY(load_cluster(newest_part(directory, directory.genesis())));
+  KEELHOLD_TRY(load_cluster(NextCluster(directory).newest(directory.genesis())));
   auto plan = adapt(asked, *cluster, lost);
   KEELHOLD_TRY(plan);
-  const auto motion = load_motion(newest_part(directory, directory.founding_motion()));
+  const auto motion = load_motion(NextCluster(directory).newest(directory.founding_motion()));
   const auto findings = examine(lost, motion ? at_date_of(*motion, survivors) : survivors);
   KEELHOLD_TRY(findings);
-  const auto made = load_plan(newest_part(directory, directory.plan()));
+  const auto made = load_plan(NextCluster(directory).newest(directory.plan()));
   if (motion && made && findings->is_stated_in(*motion)) {
     const auto& founding = std::get<Founding>(motion->matter);
     const auto compilations = compilations_in(motion->cluster(), images);
@@ -251,13 +252,13 @@ Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& sur
   const auto lock = take_process_lock(directory.up_lock());
   if (!lock) return in_context("another command may be at work there", lock.error());
   // The old cluster may have served since a run was cut short, so nothing is finished unchecked.
-  if (fs::exists(newest_part(directory, directory.genesis()))) {
+  if (fs::exists(NextCluster(directory).newest(directory.genesis()))) {
     KEELHOLD_TRY(check_is_repeat(lost, survivors, plan, images, directory));
   } else {
     KEELHOLD_TRY(directory.check_vacant());
     KEELHOLD_TRY(prepare(lost, survivors, plan, images, directory));
   }
-  KEELHOLD_TRY(finish_changeover(directory));
+  KEELHOLD_TRY(NextCluster(directory).finish());
   return load_motion(directory.founding_motion());
 }
 
@@ -268,7 +269,7 @@ Expected<fs::path> recover_in_place(const ClusterDirectory& directory, const Sur
     KEELHOLD_TRY(plan);
     KEELHOLD_TRY(prepare(directory, survivors, *plan, images, directory));
   }
-  KEELHOLD_TRY(finish_changeover(directory));
+  KEELHOLD_TRY(NextCluster(directory).finish());
   return load_cluster(directory.genesis()).map([&](const Cluster& cluster) {
     return directory.root() / kept_name(cluster.genesis().descent->parent);
   });

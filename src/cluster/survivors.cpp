@@ -7,18 +7,17 @@
 #include "cluster/provision.hpp"
 #include "disaster/later_clusters.hpp"
 #include "disaster/passed_over.hpp"
-#include "host/config.hpp"
 #include "host/open_store.hpp"
 #include "os/disk_files.hpp"
 #include "storage/fork_notice.hpp"
 #include "vault/shell/bucket_config.hpp"
 #include "warden/shell/office.hpp"
-#include "witness/shell/run.hpp"
 
 namespace keelhold {
 namespace {
 
 namespace fs = std::filesystem;
+using Kind = Location::Kind;
 
 constexpr int deepest_disk = 4;
 constexpr std::size_t most_folders = 512;  // under one directory that the operators name
@@ -28,23 +27,20 @@ struct OpenDisks {
   std::vector<std::shared_ptr<StoreReader>> stores;
   std::vector<SurvivingDisk> disks;
   std::set<fs::path> folders;  // a witness that was read twice would count twice
-  std::size_t limit = 0;
 };
 
-// Links are not followed, so that one seat's disk cannot pass another's off as its own.
-Expected<> open_disks_under(Seat seat, const fs::path& folder, int depth, OpenDisks& open) {
-  if (open.disks.size() >= open.limit) {
+Expected<> open_disks_under(Seat seat, const fs::path& root, int depth, OpenDisks& open) {
+  const auto folders = plain_folders_under(root, depth);
+  if (!folders) return failure("{}, or add --ignore-seat {}", folders.error().message, seat);
+  if (folders->size() > most_folders)
     return failure("seat {0} has too many folders: name its disks one by one, or add --ignore-seat {0}",
                    seat);
-  }
-  if (!open.folders.insert(fs::weakly_canonical(folder)).second) return {};
-  auto files = open_disk_files(folder);
-  KEELHOLD_TRY(files);
-  open.disks.push_back(
-      {seat, open.files.emplace_back(std::move(*files)).get(), Role::replica, nullptr, folder});
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-    if (depth < deepest_disk && !entry.is_symlink() && entry.is_directory() && !is_never_read(entry))
-      KEELHOLD_TRY(open_disks_under(seat, entry.path(), depth + 1, open));
+  for (const fs::path& folder : *folders) {
+    if (!open.folders.insert(fs::weakly_canonical(folder)).second) continue;
+    auto files = open_disk_files(folder);
+    KEELHOLD_TRY(files);
+    open.disks.push_back(
+        {seat, open.files.emplace_back(std::move(*files)).get(), Role::replica, nullptr, folder});
   }
   return {};
 }
@@ -87,9 +83,7 @@ Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
     if (!fs::is_directory(folder) && !(directory.role == Role::vault && is_bucket_file(folder)))
       return failure("--survivor: {} is not a directory", folder.string());
     for (const auto& [other, outer] : survivors.directories) {
-      const bool is_within = (fs::weakly_canonical(folder) / "")
-                                 .native()
-                                 .starts_with((fs::weakly_canonical(outer.path) / "").native());
+      const bool is_within = lies_within(folder, outer.path);
       if (other != seat && is_within)
         return failure("--survivor: {} is given for both seat {} and seat {}", folder.string(), seat, other);
       // It would be read in both roles, and a store would count as a replica's after all.
@@ -104,9 +98,8 @@ Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
 Expected<OpenDisks> open_disks(const Survivors& survivors) {
   OpenDisks open;
   for (const auto& [seat, directory] : survivors.directories) {
-    open.limit = open.disks.size() + most_folders;
     KEELHOLD_TRY(directory.role == Role::vault ? open_store(seat, directory.path, open)
-                                               : open_disks_under(seat, directory.path, 0, open));
+                                               : open_disks_under(seat, directory.path, deepest_disk, open));
   }
   return open;
 }
@@ -145,8 +138,8 @@ bool is_unstarted(const Cluster& cluster, const ClusterDirectory& directory) {
 }
 
 // Whether all of the directory's own disks are there, and hold only what the recovery put on them.
-bool has_fresh_disks(const Cluster& cluster, const ClusterDirectory& directory) {
-  const auto open = survivors_in(directory).and_then(open_disks);
+bool has_fresh_disks(const Cluster& cluster, const Inventory& machine) {
+  const auto open = open_disks(survivors_in(machine));
   if (!open) return false;
   const auto remains = read_remains(cluster, open->disks);
   const auto is_later = [&genesis = cluster.genesis()](const Remains::HeldSegments& held) {
@@ -156,53 +149,8 @@ bool has_fresh_disks(const Cluster& cluster, const ClusterDirectory& directory) 
          std::ranges::none_of(remains->segments, is_later);
 }
 
-// The seat and the role for which survivors_in() reads the host with that name.
-std::optional<std::pair<Seat, Role>> owner_of(const Cluster& cluster, std::string_view host) {
-  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
-    for (const Role role : {Role::replica, Role::vault}) {
-      if (host.starts_with(fmt::format("seat{}-{}", seat, name_of(role)))) return std::pair(seat, role);
-    }
-  }
-  return std::nullopt;
-}
-
-struct Home {
-  fs::path path;
-  Seat seat = 0;
-  Role role = Role::replica;
-  Expected<AgentConfig> config;
-};
-
-// Those whose names say whose they are.
-Expected<std::vector<Home>> homes_in(const Cluster& cluster, const ClusterDirectory& directory) {
-  const auto paths = entries_of(directory.hosts());
-  KEELHOLD_TRY(paths);
-  std::vector<Home> homes;
-  for (const fs::path& path : *paths) {
-    const auto owner = owner_of(cluster, path.filename().native());
-    // Only the agent can write this file, so a name that it contradicts says nothing.
-    const auto config = load_agent_config(path / "agent.toml");
-    if (config && owner != std::pair(config->seat, config->role)) continue;
-    if (owner) homes.push_back({path, owner->first, owner->second, config});
-  }
-  return homes;
-}
-
-// Every place where the directory has a seat's files, or would have them, whatever is there now.
-std::multimap<Seat, fs::path> places_in(const Cluster& cluster, const ClusterDirectory& directory,
-                                        const std::vector<Home>& homes) {
-  std::multimap<Seat, fs::path> places;
-  for (const Home& home : homes) {
-    places.emplace(home.seat, home.path);
-    if (home.config && home.role == Role::vault)
-      places.emplace(home.seat, home.config->store.lexically_normal());
-  }
-  for (Seat seat = 0; seat < cluster.seats(); ++seat) places.emplace(seat, directory.store(seat));
-  return places;
-}
-
 Expected<> check_all_are_read(const DataFolders& found, const fs::path& root, const Survivors& read,
-                              const std::vector<Home>& homes) {
+                              const Inventory& machine) {
   const auto is_given = [&](Role role, const auto& reaches) {
     return std::ranges::any_of(read.directories, [&](const auto& given) {
       return given.second.role == role && reaches(given.second.path);
@@ -218,11 +166,11 @@ Expected<> check_all_are_read(const DataFolders& found, const fs::path& root, co
   for (const fs::path& folder : found.disks) {
     // A vault's files never count as a replica's, whatever they look like.
     if (is_given(Role::vault, [&](const fs::path& store) { return lies_within(folder, store); })) continue;
-    const auto is_its_witness = [&](const Home& home) {
-      return fs::equivalent(witness_directory(home.path), folder, differs);
+    const auto is_its_witness = [&](const Location& place) {
+      return place.kind == Kind::witness && place.seat && fs::equivalent(place.path, folder, differs);
     };
     if (!is_given(Role::replica, [&](const fs::path& top) { return is_searched_from(top, folder); }) &&
-        std::ranges::none_of(homes, is_its_witness))
+        std::ranges::none_of(machine.locations(), is_its_witness))
       return unread(folder, "disk", "--survivor");
   }
   for (const fs::path& folder : found.stores) {
@@ -235,33 +183,29 @@ Expected<> check_all_are_read(const DataFolders& found, const fs::path& root, co
 // Whichever disks are named: a backup's witnesses are only older, and the true ones show a backup for what it
 // is. The exception is a trusted disk that shows a fork, since its witnesses have gone on with the other
 // side.
-Expected<> open_own_witnesses(const Cluster& cluster, const ClusterDirectory& directory,
-                              const Survivors& survivors, OpenDisks& open) {
+Expected<> open_own_witnesses(const Inventory& machine, const Survivors& survivors, OpenDisks& open) {
   const bool trusts_a_fork = std::ranges::any_of(open.disks, [&](const SurvivingDisk& disk) {
     return disk.seat == survivors.trusted && disk.role == Role::replica && disk.files->open(fork_notice_name);
   });
-  const auto homes = homes_in(cluster, directory);
-  KEELHOLD_TRY(homes);
-  for (const Home& home : *homes) {
-    if (survivors.ignored.contains(home.seat) || (trusts_a_fork && home.seat == survivors.trusted) ||
-        !fs::is_directory(witness_directory(home.path)))
-      continue;
-    open.limit = open.disks.size() + most_folders;
-    KEELHOLD_TRY(open_disks_under(home.seat, witness_directory(home.path), deepest_disk, open));
+  for (const Location& place : machine.locations()) {
+    if (place.kind != Kind::witness || !place.seat || survivors.ignored.contains(*place.seat)) continue;
+    if ((trusts_a_fork && place.seat == survivors.trusted) || !fs::is_directory(place.path)) continue;
+    KEELHOLD_TRY(open_disks_under(*place.seat, place.path, 0, open));
   }
   return {};
 }
 
-// A recovery in place replaces these disks, and a copy of the directory has them under another name.
-std::optional<fs::path> among_hosts(const Cluster& cluster, const ClusterDirectory& directory,
-                                    const fs::path& folder) {
-  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+// Its name among the directory's own disks and stores, which a recovery in place replaces. A copy of the
+// directory has them under the same names.
+std::optional<fs::path> own_name_of(const Inventory& machine, const fs::path& folder) {
+  const ClusterDirectory& directory = machine.directory();
+  for (Seat seat = 0; seat < machine.seats(); ++seat) {
     if (lies_within(folder, directory.store(seat)))
       return directory.store(seat).lexically_relative(directory.root());
   }
   const fs::path path = fs::weakly_canonical(fs::absolute(folder)).lexically_relative(directory.hosts());
   // Only what has_fresh_disks() reads. Rescued disks may have been put anywhere else in there.
-  if (path.empty() || !owner_of(cluster, path.begin()->string())) return std::nullopt;
+  if (path.empty() || !machine.owner_by_name(path.begin()->string())) return std::nullopt;
   const auto below = std::next(path.begin());
   if (below != path.end() && !below->empty()) return *below == "disks" ? std::optional(path) : std::nullopt;
   std::error_code none;
@@ -288,10 +232,10 @@ void describe_files(const fs::path& folder, std::multiset<std::string>& lines) {
 }
 
 // Tells one set of survivors from another, in whatever order they are named.
-Bytes fingerprint(const Cluster& cluster, const ClusterDirectory& directory, const Survivors& survivors) {
+Bytes fingerprint(const Inventory& machine, const Survivors& survivors) {
   std::multiset<std::string> lines;
   for (const auto& [seat, given] : survivors.directories) {
-    const auto own = among_hosts(cluster, directory, given.path);
+    const auto own = own_name_of(machine, given.path);
     const fs::path path = own.value_or(fs::weakly_canonical(fs::absolute(given.path))) / "";
     lines.insert(fmt::format("{} {} {}", seat, name_of(given.role), path.string()));
     if (!own) describe_files(path, lines);
@@ -308,24 +252,24 @@ fs::path fingerprint_file(const ClusterDirectory& directory) {
 
 // Named disks take the place of the directory's own, which may be a backup's and then must not count as
 // survivors. Only the operators know which they are, so nothing on them is given up until they have said.
-Expected<> check_none_passed_over(const Cluster& cluster, const ClusterDirectory& lost,
+Expected<> check_none_passed_over(const Cluster& cluster, const Inventory& machine,
                                   const Survivors& survivors, const OpenDisks& open) {
-  auto own = survivors_in(lost);
-  KEELHOLD_TRY(own);
-  std::erase_if(own->directories, [&](const auto& host) {
+  const ClusterDirectory& lost = machine.directory();
+  Survivors own = survivors_in(machine);
+  std::erase_if(own.directories, [&](const auto& host) {
     const auto has_it = [&](const auto& given) {
       return given.first == host.first && given.second.role == host.second.role &&
              lies_within(host.second.path, given.second.path);
     };
     return survivors.ignored.contains(host.first) || std::ranges::any_of(survivors.directories, has_it);
   });
-  if (own->directories.empty()) return {};
+  if (own.directories.empty()) return {};
   const auto named = read_remains(cluster, open.disks);
   KEELHOLD_TRY(named);
   ChosenDisks chosen(cluster, *named, survivors.trusted,
                      {survivors.accepted_locks, survivors.leave_out_unconfirmed});
   std::set<std::string> flags;
-  for (const auto& [seat, host] : own->directories) {
+  for (const auto& [seat, host] : own.directories) {
     const auto disks = open_disks({.directories = {{seat, host}}});
     const auto remains =
         disks.and_then([&](const OpenDisks& its) { return read_remains(cluster, its.disks); });
@@ -361,8 +305,9 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   auto open = open_disks(survivors);
   KEELHOLD_TRY(open);
   KEELHOLD_TRY(check_stores_owners(cluster, survivors, *open));
-  KEELHOLD_TRY(check_none_passed_over(cluster, lost, survivors, *open));
-  KEELHOLD_TRY(open_own_witnesses(cluster, lost, survivors, *open));
+  const Inventory machine(cluster, lost, Inventory::Formats::current);
+  KEELHOLD_TRY(check_none_passed_over(cluster, machine, survivors, *open));
+  KEELHOLD_TRY(open_own_witnesses(machine, survivors, *open));
   if (survivors.trusted && is_unstarted(cluster, lost)) {
     // Segments do not name their cluster, so those beside an earlier cluster's log may be that one's.
     const auto remains = read_remains(cluster, open->disks);
@@ -389,76 +334,57 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
 
 Expected<> note_survivors(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
                           const ClusterDirectory& recovered) {
-  return store_file(fingerprint_file(recovered), fingerprint(cluster, lost, survivors), Readers::owner);
+  const Inventory machine(cluster, lost, Inventory::Formats::current);
+  return store_file(fingerprint_file(recovered), fingerprint(machine, survivors), Readers::owner);
 }
 
-Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
-  const auto cluster = load_cluster(directory.genesis());
-  KEELHOLD_TRY(cluster);
-  const auto homes = homes_in(*cluster, directory);
-  KEELHOLD_TRY(homes);
+Survivors survivors_in(const Inventory& machine) {
   Survivors survivors;
-  const auto add = [&](Seat seat, const fs::path& folder, Role role) {
+  for (const Location& place : machine.locations()) {
+    if (!place.seat || place.kind != (place.role == Role::vault ? Kind::store : Kind::disks)) continue;
     // One that cannot be looked at is not absent, but --ignore-seat must get past it.
     std::error_code error;
-    const fs::file_type type = fs::status(folder, error).type();
-    const auto is_same = [&](const auto& known) { return fs::equivalent(known.second.path, folder, error); };
-    if (role == Role::vault && std::ranges::any_of(survivors.directories, is_same)) return;
+    const fs::file_type type = fs::status(place.path, error).type();
+    const auto is_same = [&](const auto& known) {
+      return fs::equivalent(known.second.path, place.path, error);
+    };
+    if (place.role == Role::vault && std::ranges::any_of(survivors.directories, is_same)) continue;
     if (type == fs::file_type::directory || type == fs::file_type::none ||
-        (type == fs::file_type::regular && is_bucket_file(folder)))
-      survivors.directories.emplace(
-          seat, Survivors::Directory{role == Role::vault ? folder.lexically_normal() : folder, role});
-  };
-  for (const Home& home : *homes) {
-    if (home.role == Role::replica) add(home.seat, home.path / "disks", Role::replica);
-    if (home.config && home.role == Role::vault) add(home.seat, home.config->store, Role::vault);
+        (type == fs::file_type::regular && is_bucket_file(place.path)))
+      survivors.directories.emplace(*place.seat, Survivors::Directory{place.path, place.role});
   }
-  for (Seat seat = 0; seat < cluster->seats(); ++seat) add(seat, directory.store(seat), Role::vault);
   return survivors;
 }
 
-Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Survivors& named) {
-  const auto cluster = load_cluster(directory.genesis());
-  KEELHOLD_TRY(cluster);
-  if (!named.ignored.empty() && *named.ignored.rbegin() >= cluster->seats())
-    return failure("--ignore-seat: seat {} is not among the survivors", *named.ignored.rbegin());
-  const auto homes = homes_in(*cluster, directory);
-  KEELHOLD_TRY(homes);
+Expected<> check_every_disk_is_read(const Inventory& machine, const Survivors& named) {
   const auto hidden = [](const Error& cause) {
     return failure("{}: mend that or move it away, or leave its seat out with --ignore-seat", cause.message);
   };
-  // Only this file says where the host's store is.
-  for (const Home& home : *homes) {
-    if (home.role == Role::vault && !home.config && !named.ignored.contains(home.seat) &&
-        fs::exists(home.path / "agent.toml"))
-      return hidden(home.config.error());
-  }
-  auto all = survivors_in(directory);
-  KEELHOLD_TRY(all);
-  all->directories.insert(named.directories.begin(), named.directories.end());
-  std::erase_if(all->directories, [&](const auto& one) { return named.ignored.contains(one.first); });
   std::set<fs::path> roots;
-  for (const fs::path& folder : {directory.hosts(), directory.stores()}) {
-    auto entries = entries_of(folder);
-    KEELHOLD_TRY(entries);
-    roots.merge(*entries);
+  std::set<fs::path> ignored;
+  const auto note = [&](std::optional<Seat> seat, const fs::path& path) {
+    (seat && named.ignored.contains(*seat) ? ignored : roots).insert(path);
+  };
+  for (const Location& place : machine.locations()) {
+    if (place.kind == Kind::host || place.kind == Kind::store) note(place.seat, place.path);
+    if (place.state != Location::State::broken) continue;
+    if (place.kind == Kind::stores || place.path == machine.directory().hosts())
+      return tl::unexpected(place.trouble);
+    // Only its configuration says where a vault host's store is.
+    if (place.role == Role::vault && !ignored.contains(place.path)) return hidden(place.trouble);
   }
-  std::multimap<Seat, fs::path> places = places_in(*cluster, directory, *homes);
-  for (const auto& [seat, given] : named.directories) places.emplace(seat, given.path);
+  for (const auto& [seat, given] : named.directories) note(seat, given.path);
   std::set<fs::path> left_out;
-  for (const auto& [seat, place] : places) {
-    if (std::error_code nowhere; named.ignored.contains(seat)) {
-      roots.erase(place);
-      left_out.insert(fs::canonical(place, nowhere));
-    } else {
-      roots.insert(place);
-    }
-  }
+  for (std::error_code nowhere; const fs::path& path : ignored) left_out.insert(fs::canonical(path, nowhere));
+  Survivors read = survivors_in(machine);
+  read.directories.insert(named.directories.begin(), named.directories.end());
+  std::erase_if(read.directories, [&](const auto& one) { return named.ignored.contains(one.first); });
   for (const fs::path& root : roots) {
+    if (ignored.contains(root)) continue;
     const auto found =
         data_folders_under(root, [&](const fs::path& folder) { return left_out.contains(folder); });
     if (!found) return hidden(found.error());
-    KEELHOLD_TRY(check_all_are_read(*found, root, *all, *homes));
+    KEELHOLD_TRY(check_all_are_read(*found, root, read, machine));
   }
   return {};
 }
@@ -468,13 +394,12 @@ Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Sur
 bool is_recovered_and_unused(const ClusterDirectory& directory, const Survivors& survivors) {
   const auto cluster = load_cluster(directory.genesis());
   if (!cluster || !is_unstarted(*cluster, directory)) return false;
-  if (!has_fresh_disks(*cluster, directory)) return false;
-  const auto is_own = [&](const auto& given) {
-    return among_hosts(*cluster, directory, given.second.path).has_value();
-  };
+  const Inventory machine(*cluster, directory, Inventory::Formats::current);
+  if (!has_fresh_disks(*cluster, machine)) return false;
+  const auto is_own = [&](const auto& given) { return own_name_of(machine, given.second.path).has_value(); };
   if (std::ranges::all_of(survivors.directories, is_own)) return true;
   const auto first = load_file(fingerprint_file(directory), kib);
-  return first && *first == fingerprint(*cluster, directory, survivors);
+  return first && *first == fingerprint(machine, survivors);
 }
 
 }  // namespace keelhold

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "cluster/directory.hpp"
+#include "cluster/inventory.hpp"
 #include "disaster/salvage.hpp"
 
 namespace keelhold {
@@ -27,12 +27,12 @@ struct Survivors {
   bool accept_lost_history = false;
 };
 
-// The hosts' homes that are in the directory.
-Expected<Survivors> survivors_in(const ClusterDirectory& directory);
+// The disks and stores whose names say whose they are.
+Survivors survivors_in(const Inventory& machine);
 // Fails if a disk, a witness's folder or a store, or a part of one, may lie among the directory's hosts and
 // stores or under one of `named`, and would be read from neither: its host was added under another name, it
 // lies behind a link or too deep, or it cannot be searched. `named` still has its ignored seats' disks.
-Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Survivors& named);
+Expected<> check_every_disk_is_read(const Inventory& machine, const Survivors& named);
 
 Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
                            const SegmentSink& sink);

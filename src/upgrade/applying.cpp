@@ -13,7 +13,6 @@
 #include "host/warden_record.hpp"
 #include "os/clock.hpp"
 #include "os/disk_files.hpp"
-#include "os/movable.hpp"
 #include "os/ownership.hpp"
 #include "os/storage_identity.hpp"
 #include "os/threads.hpp"
@@ -21,7 +20,6 @@
 #include "upgrade/empty_stores.hpp"
 #include "upgrade/home_census.hpp"
 #include "upgrade/proposal.hpp"
-#include "upgrade/set_aside.hpp"
 #include "upgrade/staleness.hpp"
 #include "upgrade/undoing.hpp"
 #include "vault/shell/bucket_config.hpp"
@@ -35,7 +33,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr FormatLine current_line{UpgradeStage::current, stored_format};
 // For 2^27 segments, or 750 TB of journal.
 constexpr std::size_t max_roots_bytes = 4096 * mib;
 constexpr std::string_view for_missing_segments =
@@ -52,21 +49,28 @@ void remove_leftovers_of(const fs::path& file) {
   }
 }
 
+// Whatever an interrupted run has written in place of the old files is written anew.
+Expected<> make_way(const Changeover& changeover) {
+  KEELHOLD_TRY(changeover.set_aside());
+  return changeover.remove_new_files();
+}
+
 class Applier {
  public:
   Applier(const Cluster& cluster, const Motion& motion, const ClusterDirectory& handout,
-          const ClusterDirectory& directory, const std::vector<Home>& homes, format1::Format format)
+          const Inventory& machine, format1::Format format)
       : cluster_(cluster),
         motion_(motion),
         terms_(std::get<Upgrade>(motion.matter).terms),
         handout_(handout),
-        directory_(directory),
-        homes_(homes),
+        machine_(machine),
+        directory_(machine.directory()),
+        homes_(machine.homes()),
         format_(format) {}
 
   Expected<> run(const ApplyingChoices& choices) {
     KEELHOLD_TRY(check_handout());
-    KEELHOLD_TRY(check_no_home_is_missing(cluster_, directory_, homes_));
+    KEELHOLD_TRY(machine_.check_no_home_is_missing());
     for (const Home& home : homes_) {
       if (needs_converting(home, directory_, motion_)) due_.insert(&home);
       if (const auto checked = check_home(home, choices.ignored.contains(home.seat)); !checked)
@@ -84,7 +88,7 @@ class Applier {
     }
     KEELHOLD_TRY(fence());
     if (!fs::exists(directory_.applied_upgrade())) {
-      KEELHOLD_TRY(set_aside(directory_.root(), format_, {directory_.images().filename()}));
+      KEELHOLD_TRY(make_way(changeover_of(directory_, format_)));
       KEELHOLD_TRY(
           import_images(cluster_, motion_.approval(), roles(), handout_.images(), directory_.images()));
       // Only a trial has the gateways' keys. Any other directory cannot know the default books.
@@ -97,7 +101,8 @@ class Applier {
       if (is_due(home)) KEELHOLD_TRY(convert(home));
     }
     for (const Home& home : homes_) KEELHOLD_TRY(finish(home));
-    return fs::exists(directory_.plan()) ? write_format_line(directory_.plan(), current_line) : Expected<>{};
+    return fs::exists(directory_.plan()) ? write_format_line(directory_.plan(), current_format_line)
+                                         : Expected<>{};
   }
 
  private:
@@ -109,7 +114,7 @@ class Applier {
     for (const Role role : {Role::replica, Role::vault, Role::door}) {
       const bool has_host =
           std::ranges::any_of(homes_, [&](const Home& home) { return home.is_host_of(role); });
-      if (has_host || fs::exists(directory_.keys()) || std::ranges::none_of(homes_, is_in_use))
+      if (has_host || fs::exists(directory_.keys()) || std::ranges::none_of(homes_, &Home::is_in_use))
         roles.insert(role);
     }
     return roles;
@@ -166,12 +171,8 @@ class Applier {
                    segment_roots_name);
   }
 
-  // Where the home's old files are, however far an earlier run has moved them.
   std::vector<fs::path> old_places(const Home& home) const {
-    if (fs::exists(kept_folder(home.path, format_))) return {kept_folder(home.path, format_)};
-    if (fs::exists(gathering_folder(home.path, format_)))
-      return {gathering_folder(home.path, format_), home.path};
-    return {home.path};
+    return changeover_of(home, format_).old_places();
   }
 
   // A vault of format 2 may have moved on from the first, to a host with a store of its own.
@@ -261,17 +262,16 @@ class Applier {
     }
     if (has_strange_mark(home))
       return failure("its file `{}` is damaged, or from another upgrade", upgrade_mark_name);
-    for (const fs::path& folder : {home.path / "disks", witness_directory(home.path)}) {
-      if (const auto movable = check_movable(folder); !movable)
-        return failure("{}: put a plain copy in its place", movable.error().message);
-    }
-    for (const fs::path& aside : {gathering_folder(home.path, format_), kept_folder(home.path, format_)}) {
-      if (!fs::exists(aside)) continue;
+    const Changeover changeover = changeover_of(home, format_);
+    if (const auto movable = changeover.check_can_move(); !movable)
+      return failure("{}: put a plain copy in its place", movable.error().message);
+    if (changeover.stage() != Changeover::Stage::untouched) {
       // Files move only once the motion is stored, and check_handout() has found this one to be the same.
       if (home.line.stage == UpgradeStage::fenced && fs::exists(directory_.applied_upgrade())) return {};
-      return failure("{} is in the way: move it elsewhere", aside.lexically_relative(home.path).string());
+      return failure("{} is in the way: move it elsewhere",
+                     changeover.old_places().front().lexically_relative(home.path).string());
     }
-    KEELHOLD_TRY(check_no_volume_is_away(home));
+    KEELHOLD_TRY(changeover.check_no_volume_is_away(machine_));
     // It joined after the upgrade, so it has no mark. To convert it would forget votes.
     const auto copies = folders_.open(witness_directory(home.path)).and_then([](Files* folder) {
       return CopyFiles::slots(*folder);
@@ -305,8 +305,13 @@ class Applier {
   }
 
   Expected<> convert(const Home& home) {
-    KEELHOLD_TRY(std::visit([&](const auto& config) { return convert(home.path, config); }, home.config));
-    KEELHOLD_TRY(note_converted_files(home));
+    const Changeover changeover = changeover_of(home, format_);
+    KEELHOLD_TRY(make_way(changeover));
+    const auto kept = folders_.open(changeover.kept());
+    KEELHOLD_TRY(kept);
+    KEELHOLD_TRY(
+        std::visit([&](const auto& config) { return convert(home.path, config, **kept); }, home.config));
+    KEELHOLD_TRY(note_converted_files(home, format_));
     KEELHOLD_TRY(give_to_owner_of(home.path, home.path, before_upgrade_name));
     return store_file(home.path / upgrade_mark_name, encode(digest_of(terms_)), Readers::everyone);
   }
@@ -324,14 +329,11 @@ class Applier {
     return warden_of(cluster_, cluster_.wardens().list, seat).term == 0;
   }
 
-  Expected<> convert(const fs::path& home, const WardenConfig& config) {
-    KEELHOLD_TRY(set_aside(home, format_, replaced_names(config)));
+  Expected<> convert(const fs::path& home, const WardenConfig& config, Files& kept) {
     const bool is_unused = has_unused_key(home, config.settings.seat);
     // A later warden that has not started yet begins its term as any does.
     if (is_unused ? !is_first_warden(config.settings.seat) : !fs::exists(home / "key")) return {};
-    auto old = folders_.open(kept_folder(home, format_)).and_then([&](Files* files) {
-      return format1::read_warden_state(*files, format_);
-    });
+    auto old = format1::read_warden_state(kept, format_);
     KEELHOLD_TRY(old);
     // A predecessor's state, as from a backup, counts as lost.
     const Seat seat = config.settings.seat;
@@ -341,15 +343,12 @@ class Applier {
     return folders_.open(home).and_then([&](Files* files) { return save_state(state, *files); });
   }
 
-  Expected<> convert(const fs::path& home, const AgentConfig& config) {
-    KEELHOLD_TRY(set_aside(home, format_, replaced_names(config)));
+  Expected<> convert(const fs::path& home, const AgentConfig& config, Files& kept) {
     const auto files = folders_.open(home);
     KEELHOLD_TRY(files);
     KEELHOLD_TRY(write_mirrored(**files, approval_memory, encode(motion_.approval())));
     // The host forgets its warden's state, but still tells a successor which wardens have been replaced.
-    const auto witnessed = folders_.open(kept_folder(home, format_)).and_then([](Files* kept) {
-      return format1::read_witnessed_wardens(*kept);
-    });
+    const auto witnessed = format1::read_witnessed_wardens(kept);
     KEELHOLD_TRY(witnessed);
     if (*witnessed) {
       const WardenRecord record{
@@ -374,13 +373,14 @@ class Applier {
     }
     // The last run may have been killed before it had made the mark durable.
     KEELHOLD_TRY(sync_names(home.path));
-    return write_format_line(home.config_file, current_line);
+    return write_format_line(home.config_file, current_format_line);
   }
 
   const Cluster& cluster_;
   const Motion& motion_;
   const UpgradeTerms& terms_;
   const ClusterDirectory& handout_;
+  const Inventory& machine_;
   const ClusterDirectory& directory_;
   const std::vector<Home>& homes_;
   const format1::Format format_;
@@ -395,9 +395,8 @@ class Applier {
 }  // namespace
 
 Expected<> apply_upgrade(const Cluster& cluster, const Motion& motion, const ClusterDirectory& handout,
-                         const ClusterDirectory& directory, const std::vector<Home>& homes,
-                         const ApplyingChoices& choices) {
-  return Applier(cluster, motion, handout, directory, homes, choices.format).run(choices);
+                         const Inventory& machine, const ApplyingChoices& choices) {
+  return Applier(cluster, motion, handout, machine, choices.format).run(choices);
 }
 
 }  // namespace keelhold

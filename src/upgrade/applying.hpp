@@ -26,7 +26,6 @@ struct ApplyingChoices {
 // The motion is a signed upgrade of this cluster, and the caller holds lock_stopped(). Whoever wrote the
 // handout is not trusted.
 Expected<> apply_upgrade(const Cluster& cluster, const Motion& motion, const ClusterDirectory& handout,
-                         const ClusterDirectory& directory, const std::vector<Home>& homes,
-                         const ApplyingChoices& choices);
+                         const Inventory& machine, const ApplyingChoices& choices);
 
 }  // namespace keelhold

@@ -2,20 +2,16 @@
 
 #include "client/default_books.hpp"
 #include "upgrade/home_census.hpp"
-#include "upgrade/set_aside.hpp"
 
 namespace keelhold {
 namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<std::string> replaced_in(const Home& home) {
-  return std::visit([](const auto& config) { return replaced_names(config); }, home.config);
-}
-
-Expected<Bytes> digest_of_files(const Home& home) {
+Expected<Bytes> digest_of_files(const Home& home, format1::Format format) {
+  const Changeover changeover = changeover_of(home, format);
   std::set<fs::path> paths;
-  for (const std::string& name : replaced_in(home)) {
+  for (const std::string& name : changeover.names()) {
     if (name != upgrade_mark_name) paths.insert(home.path / name);
     if (fs::is_directory(home.path / name))
       paths.insert(fs::recursive_directory_iterator(home.path / name), {});
@@ -33,10 +29,10 @@ Expected<Bytes> digest_of_files(const Home& home) {
 // A home that joined later has no old files, and may have voted.
 Expected<> check_has_not_run(const Home& home, const Motion& applied, format1::Format format) {
   const bool is_marked = has_mark_of(home, applied);
-  if (!is_marked && (home.line.stage != UpgradeStage::current || !is_in_use(home))) return {};
-  if (!is_marked || !fs::exists(kept_folder(home.path, format)))
+  if (!is_marked && (home.line.stage != UpgradeStage::current || !home.is_in_use())) return {};
+  if (!is_marked || !fs::exists(changeover_of(home, format).kept()))
     return failure("{} has no files of the old release, so there is no way back", home.path.string());
-  const auto digest = digest_of_files(home);
+  const auto digest = digest_of_files(home, format);
   KEELHOLD_TRY(digest);
   if (load_file(home.path / converted_files_name, kib) == *digest) return {};
   return failure("this release has run in {}, so there is no way back", home.path.string());
@@ -44,23 +40,26 @@ Expected<> check_has_not_run(const Home& home, const Motion& applied, format1::F
 
 }  // namespace
 
-Expected<> note_converted_files(const Home& home) {
-  return digest_of_files(home).and_then([&](const Bytes& digest) {
+Expected<> note_converted_files(const Home& home, format1::Format format) {
+  return digest_of_files(home, format).and_then([&](const Bytes& digest) {
     return store_file(home.path / converted_files_name, digest, Readers::everyone);
   });
 }
 
-Expected<> undo_upgrade(const Cluster& cluster, const ClusterDirectory& directory,
-                        const std::vector<Home>& homes, format1::Format format) {
-  KEELHOLD_TRY(check_no_home_is_missing(cluster, directory, homes));
+Expected<> undo_upgrade(const Cluster& cluster, const Inventory& machine, format1::Format format) {
+  const ClusterDirectory& directory = machine.directory();
+  const std::vector<Home>& homes = machine.homes();
+  const Changeover images = changeover_of(directory, format);
+  KEELHOLD_TRY(machine.check_no_home_is_missing());
   if (fs::exists(directory.applied_upgrade())) {
     const auto applied = load_signed_upgrade(cluster.id(), directory.applied_upgrade());
     KEELHOLD_TRY(applied);
-    if (!fs::exists(kept_folder(directory.root(), format)))
-      return failure("{} is gone, so there is no way back", kept_folder(directory.root(), format).string());
+    if (!fs::exists(images.kept()))
+      return failure("{} is gone, so there is no way back", images.kept().string());
     for (const Home& home : homes) KEELHOLD_TRY(check_has_not_run(home, *applied, format));
   } else if (std::ranges::any_of(homes, [&](const Home& home) {
-               return home.line.stage == UpgradeStage::current || fs::exists(kept_folder(home.path, format));
+               return home.line.stage == UpgradeStage::current ||
+                      fs::exists(changeover_of(home, format).kept());
              })) {
     return failure("{} is missing: put it back", directory.applied_upgrade().string());
   }
@@ -70,12 +69,12 @@ Expected<> undo_upgrade(const Cluster& cluster, const ClusterDirectory& director
   };
   KEELHOLD_TRY(write_lines(UpgradeStage::fenced));
   for (const Home& home : homes) {
-    KEELHOLD_TRY(put_back(home.path, format, replaced_in(home)));
+    KEELHOLD_TRY(changeover_of(home, format).put_back());
     fs::remove(home.path / converted_files_name);
   }
   fs::remove(directory.applied_upgrade());
   fs::remove(directory.root() / default_books_name);
-  KEELHOLD_TRY(put_back(directory.root(), format, {directory.images().filename()}));
+  KEELHOLD_TRY(images.put_back());
   return write_lines(UpgradeStage::old);
 }
 

@@ -10,11 +10,10 @@ namespace keelhold {
 inline constexpr const char* converted_files_name = "upgraded-files";
 
 // Of a home that has just been converted, and is not marked yet.
-Expected<> note_converted_files(const Home& home);
+Expected<> note_converted_files(const Home& home, format1::Format format);
 
 // Puts the old files back. Fails, and changes nothing, if this release has written to any home since. It may
 // be killed at any write, and is then run again. The caller holds lock_stopped().
-Expected<> undo_upgrade(const Cluster& cluster, const ClusterDirectory& directory,
-                        const std::vector<Home>& homes, format1::Format format);
+Expected<> undo_upgrade(const Cluster& cluster, const Inventory& machine, format1::Format format);
 
 }  // namespace keelhold

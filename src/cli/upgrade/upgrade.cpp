@@ -5,6 +5,7 @@
 #include "cluster/signs_of_life.hpp"
 #include "os/clock.hpp"
 #include "upgrade/applying.hpp"
+#include "upgrade/formats.hpp"
 #include "upgrade/home_census.hpp"
 #include "upgrade/proposal.hpp"
 #include "upgrade/undoing.hpp"
@@ -29,12 +30,13 @@ struct Options {
 
 class UpgradeCommand {
  public:
-  UpgradeCommand(const Options& options, const Cluster& cluster, std::vector<Home> homes, Output& output)
+  UpgradeCommand(const Options& options, const Cluster& cluster, const Inventory& machine, Output& output)
       : options_(options),
         directory_(options.directory),
         own_handout_(directory_.root() / "upgrading"),
         cluster_(cluster),
-        homes_(std::move(homes)),
+        machine_(machine),
+        homes_(machine.homes()),
         output_(output) {}
 
   Expected<> run() {
@@ -64,7 +66,7 @@ class UpgradeCommand {
           "was made in",
           directory_.root().string());
     }
-    const auto locks = lock_stopped(directory_, homes_);
+    const auto locks = lock_stopped(machine_);
     KEELHOLD_TRY(locks);
     if (options_.undoes) return undo();
     if (!options_.from.empty()) return apply(ClusterDirectory(options_.from));
@@ -232,7 +234,7 @@ class UpgradeCommand {
     const auto motion = load_signed_upgrade(cluster_.id(), handout.upgrade_motion());
     KEELHOLD_TRY(motion);
     KEELHOLD_TRY(
-        apply_upgrade(cluster_, *motion, handout, directory_, homes_,
+        apply_upgrade(cluster_, *motion, handout, machine_,
                       {format_, {options_.ignored.begin(), options_.ignored.end()}, options_.vaults}));
     report("upgraded", std::get<Upgrade>(motion->matter).terms);
     output_.say(
@@ -242,7 +244,7 @@ class UpgradeCommand {
   }
 
   Expected<> undo() {
-    KEELHOLD_TRY(undo_upgrade(cluster_, directory_, homes_, format_));
+    KEELHOLD_TRY(undo_upgrade(cluster_, machine_, format_));
     output_.json["outcome"] = "undone";
     output_.say("{} is in format {} again, and ready for the old release.", directory_.root().string(),
                 format_);
@@ -253,7 +255,8 @@ class UpgradeCommand {
   const ClusterDirectory directory_;
   const ClusterDirectory own_handout_;
   const Cluster& cluster_;
-  const std::vector<Home> homes_;
+  const Inventory& machine_;
+  const std::vector<Home>& homes_;
   Output& output_;
   format1::Format format_ = 1;
 };
@@ -271,9 +274,9 @@ Expected<> upgrade(const Options& options, Output& output) {
   }
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
-  auto homes = homes_in(*cluster, directory);
-  KEELHOLD_TRY(homes);
-  return UpgradeCommand(options, *cluster, std::move(*homes), output).run();
+  const Inventory machine(*cluster, directory, Inventory::Formats::any);
+  KEELHOLD_TRY(machine.check_nothing_is_broken());
+  return UpgradeCommand(options, *cluster, machine, output).run();
 }
 
 }  // namespace
