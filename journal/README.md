@@ -77,6 +77,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Signing apart](motions.md)
 - [Naming the culprit](naming-the-culprit.md)
 - [Old and borrowed answers](old-and-borrowed-answers.md)
+- [One inventory and one changeover for `recover` and `upgrade`](one-inventory.md)
 - [Recovering a long history](recovering-a-long-history.md)
 - [Recovering a ledger of format 2](recovering-format-2.md)
 - [Recovering from damaged logs](recovering-from-damaged-logs.md)
