@@ -2,6 +2,8 @@
 
 Topic: Checking and measuring
 
+What this entry calls format 2 is today's format 3. That name [went to an earlier release](bugs/w600-two-layouts-were-both-called-format-2.md).
+
 ## The problem
 Format 1 had seven kinds of entry and four verdicts. Format 2 has 23 and 17, with holds, returns, caps and windows, and an upgraded journal has both formats.
 An audit is worth something only if a mistake in the ledger is not repeated in it. And one that starts from entry 0 every time cannot keep up with years of history.

@@ -2,6 +2,8 @@
 
 Topic: The ledger and its gateways
 
+What this entry calls format 2 is today's format 3. That name [went to an earlier release](bugs/w600-two-layouts-were-both-called-format-2.md).
+
 ## The problem
 The aim is 120,000 single calls a second over 100 million accounts, so one thread has 8.3 us for each. A single touches about seven places that no cache holds: two accounts, their pages' addresses, its book, its place in the
 ring's index, and the book and place of the call that it pushes out. Taken one after another at 100 to 200 ns, those are about 1 us. The computing is a few hundred ns: closing a window, which misses nothing, takes 210 ns an entry.

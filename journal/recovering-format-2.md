@@ -2,6 +2,8 @@
 
 Topic: Operators
 
+What this entry calls format 2 is today's format 3. That name [went to an earlier release](bugs/w600-two-layouts-were-both-called-format-2.md).
+
 ## The problem
 `recover` promises that no balance and no spent key is taken from a survivor: it works them out from the journal. That journal may now begin in format 1, whose ledger the servers no longer have.
 Its entries come in groups that must not be cut, and the ledger gives out ids that callers remember.

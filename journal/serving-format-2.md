@@ -2,6 +2,8 @@
 
 Topic: The ledger and its gateways
 
+What this entry calls format 2 is today's format 3. That name [went to an earlier release](bugs/w600-two-layouts-were-both-called-format-2.md).
+
 ## The problem
 Every member should be able to follow its feed at peak, get an event within 200 ms, and catch up at 100,000 events a second, while payments' p99 rises by a tenth at most.
 History queries run on the thread that votes. With 1,000 members that each ask ten times a second, each of four replicas has 2,500 pages a second to build.

@@ -1,6 +1,7 @@
 # Bugs
 
-One file for each: how it showed, its cause, its fix and its tests. The letter of its number is its class.
+One file for each: how it showed, its cause, its fix and its tests. They are listed by [component](components.toml), and the newest by class.
+The letter of a number is its class: W for wrong answers and lost data, C for crashes and security holes, S for stalls by hostile seats, R for rebuilds that stop, G for requests that are never answered, and T for faults in tests and guides.
 
 <!-- scripts/index-journal writes all that follows. -->
 
