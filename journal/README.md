@@ -116,6 +116,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Slow disks cost latency, and neither leaders nor throughput](slow-disks.md)
 - [The careful flood, and what stands between p99 and its targets](the-careful-flood.md)
 - [Where the ordering path lost its time](the-ordering-path.md)
+- [The roll call: asking the others before voting](the-roll-call.md)
 - [The way back of results](the-way-back-of-results.md)
 - [Thresholds with spare seats](thresholds-with-spare-seats.md)
 - [A view change that does not grow with the checkpoint interval](view-change-from-the-pipeline.md)
