@@ -19,16 +19,22 @@ class Reading:
     written_bytes: int
 
 
+def busy_s(core: list[str], now: float) -> float:
+    """Of a core's line in /proc/stat, from some fixed moment. The kernel times idleness, but only samples work at its ticks,
+    which keep step with slots. So this is what is left of the time."""
+    idle, iowait, steal = (int(core[column]) for column in (3, 4, 7))
+    return now - (idle + iowait + steal) / os.sysconf("SC_CLK_TCK")
+
+
 def read() -> Reading:
     stat = {name: values for name, *values in map(str.split, Path("/proc/stat").read_text().splitlines())}
-    user, nice, system, _idle, _iowait, irq, softirq, steal = (
-        int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in stat["cpu"][:8]
-    )
+    now = time.monotonic()
+    cores = [ticks for name, ticks in stat.items() if name.startswith("cpu") and name != "cpu"]
+    steal = int(stat["cpu"][7]) / os.sysconf("SC_CLK_TCK")
     # A loop or mapper device has no `device`, and would count its disk's writes again.
     disks = [device.parent for device in Path("/sys/block").glob("*/device")]
     sectors = sum(int((disk / "stat").read_text().split()[6]) for disk in disks)
-    busy_s = user + nice + system + irq + softirq
-    return Reading(time.monotonic(), busy_s, steal, int(stat["ctxt"][0]), sectors * SECTOR_BYTES)
+    return Reading(now, sum(busy_s(core, now) for core in cores), steal, int(stat["ctxt"][0]), sectors * SECTOR_BYTES)
 
 
 def usage(first: Reading, last: Reading) -> dict[str, float]:

@@ -35,7 +35,7 @@ class Meter:
         """`dials` a second, and the cores of each of COLUMNS, since the last reading."""
         used = self._ticks_of_programs()
         cores = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
-        busy = sum(int(core[column]) for core in cores if core[0] in self._cores for column in (1, 2, 3, 6, 7))
+        busy = round(os.sysconf("SC_CLK_TCK") * sum(machine.busy_s(core[1:], time.monotonic()) for core in cores if core[0] in self._cores))
         used["foreign"] = max(0, busy - self._busy - used.total())
         accepted, now = accepted_connections(), machine.read()
         seconds = time.monotonic() - self._machine.at_s
