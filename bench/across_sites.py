@@ -25,7 +25,7 @@ from pathlib import Path
 from typing import Any
 
 from suite import ROOT
-from suite.layout import Layout, laid_out
+from suite.layout import FreshCluster, Layout, laid_out
 from suite.meter import COLUMNS, Meter
 from suite.script import Script
 from suite.stalls import stalling_hosts
@@ -33,7 +33,6 @@ from suite.waits import Waits
 from trial import check
 
 from harness import KEELHOLD, Cluster, Process, Row, Shape, keelhold, wait_until  # type: ignore[import]
-from harness.trouble import TroubledCluster  # type: ignore[import]
 from storm.network import own_network  # type: ignore[import]
 
 STEP_S = 5
@@ -230,8 +229,8 @@ def main() -> int:
     os.sched_setaffinity(0, cores[:len(cores) * 2 // 3])
     shape = Shape(options.accounts, options.gateways, options.institutions, opening_balance=1_000_000)
     with own_network(), tempfile.TemporaryDirectory(prefix="keelhold-across-") as home:
-        cluster = TroubledCluster(Path(home), shape=shape, replicas=len(options.layout.one_way_ms), drill=True,
-                                  segment_bits=options.segment_bits, rebuild_period=options.rebuild_period)
+        cluster = FreshCluster(Path(home), shape=shape, replicas=len(options.layout.one_way_ms), drill=True,
+                               segment_bits=options.segment_bits, rebuild_period=options.rebuild_period)
         try:
             cluster.up(*options.up)
             version = raise_ledger_version(cluster, options.ledger_version)

@@ -3,18 +3,23 @@
 import argparse
 import os
 import re
+import shutil
 import tomllib
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from ipaddress import collapse_addresses, ip_network
+from itertools import combinations_with_replacement
 from pathlib import Path
 
+from harness import keelhold  # type: ignore[import]
+from harness.trouble import TroubledCluster  # type: ignore[import]
 from storm.network import delaying_device, ip  # type: ignore[import]
 
 from . import ROOT
 
 FIRST_TABLE = 1000  # clear of the kernel's own
+TICK_US = 250
 DOOR_PORTS = 2  # after its host's own
 
 
@@ -56,28 +61,43 @@ class Layout:
         return gathered(decided, f + 1, door) + 2 * self.one_way_ms[door]
 
 
+class FreshCluster(TroubledCluster):  # type: ignore[misc]
+    """Its machines dial from their own addresses, and have never run. A restart would change the leader."""
+
+    def create(self, *more_flags: str) -> None:
+        super().create(*more_flags)
+        plan = shutil.move(self.dir / "cluster.toml", self.home)
+        shutil.rmtree(self.dir)
+        keelhold("deploy", "--dir", self.dir, "--plan", plan)
+        self.run("provision", *(f"--host={host.name}" for host in (self.dir / "hosts").iterdir()))
+        (self.dir / "logs").mkdir()
+
+
 @contextmanager
 def laid_out(layout: Layout, plan: Path) -> Iterator[list[int]]:
-    """For a cluster whose machines dial from their own addresses. Yields the relays' pids."""
+    """For a FreshCluster. Yields the relays' pids."""
     seats = tomllib.loads(plan.read_text())["seat"]
     networks = [list(collapse_addresses(ip_network(address) for seat in site for address in re.findall(r"127[\d.]+(?=:)", str(seats[seat]))))
                 for site in layout.sites]
-    delays = [(f"pref 2 from {source} to {destination}", layout.between_ms(site[0], other[0]))
-              for site, sources in zip(layout.sites, networks) for other, destinations in zip(layout.sites, networks)
-              for source in sources for destination in destinations]
+    # A relay is one thread, which also does the receiver's TCP. With more than this to carry, it would make a queue of its own.
+    ways: list[tuple[float, list[str]]] = []
+    for (site, ones), (other, others) in combinations_with_replacement(zip(layout.sites, networks), 2):
+        pairs = {pair for one in ones for two in others for pair in ((one, two), (two, one))}
+        ways.append((layout.between_ms(site[0], other[0]), [f"pref 2 from {source} to {destination}" for source, destination in pairs]))
     for seat, delay in zip(seats, layout.one_way_ms, strict=True):
-        for address, port in (host.split(":") for host in seat["door_hosts"]):
-            delays += [(f"pref 3 {end} {address} ipproto tcp {side} {int(port) + 1}-{int(port) + DOOR_PORTS}", delay)
-                       for end, side in (("to", "dport"), ("from", "sport"))]
-    tables = {delay: FIRST_TABLE + number for number, delay in enumerate({delay for _, delay in delays} - {0})}
+        ways += [(delay, [f"pref 3 {end} {address} ipproto tcp {side} {int(port) + 1}-{int(port) + DOOR_PORTS}"
+                          for address, port in (host.split(":") for host in seat["door_hosts"])])
+                 for end, side in (("to", "dport"), ("from", "sport"))]
     with ExitStack() as relays:
-        pids = [relays.enter_context(delaying_device(f"far{table}", delay, table, ROOT / "build")).pid for delay, table in tables.items()]
-        for pid in pids:
-            # Or an overload would lengthen the distances.
-            os.sched_setscheduler(pid, os.SCHED_FIFO, os.sched_param(1))
-        ip(*(f"rule add pref 1 iif far{table} lookup local" for table in tables.values()),
-           *(f"rule add {selector} iif lo lookup {tables.get(delay, 'local')}" for selector, delay in delays),
-           "rule add pref 4 lookup local", "rule del pref 0")
+        pids, rules = [], []
+        for table, (delay, selectors) in enumerate(ways, FIRST_TABLE):
+            rules += [f"rule add {selector} iif lo lookup {table if delay else 'local'}" for selector in selectors]
+            if delay:
+                pids.append(relays.enter_context(delaying_device(f"far{table}", delay, table, ROOT / "build", TICK_US)).pid)
+                # Or an overload would lengthen the distances.
+                os.sched_setscheduler(pids[-1], os.SCHED_FIFO, os.sched_param(1))
+                rules.append(f"rule add pref 1 iif far{table} lookup local")
+        ip(*rules, "rule add pref 4 lookup local", "rule del pref 0")
         # Clear of the ports that the rules name.
         Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("30000 65000")
         try:

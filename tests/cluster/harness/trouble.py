@@ -58,9 +58,12 @@ class TroubledCluster(Cluster):
         self._disks, self._has_sites, self._links = {seat: [] for seat in slow_disks}, sites, []
         self._machines, self._lock, self._ending, self._tools = [], threading.Lock(), threading.Event(), ExitStack()
 
-    def up(self, *more_flags):
+    def create(self, *more_flags):
         super().up(*more_flags)
         self.down()
+
+    def up(self, *more_flags):
+        self.create(*more_flags)
         plan = self.dir / "cluster.toml"
         plan.write_text(re.sub(r"one_machine = \w+", "one_machine = false", plan.read_text()))
         self._machines = [Machine(config, self.program)

@@ -33,13 +33,13 @@ def ip(*commands):
 
 
 @contextmanager
-def delaying_device(name, milliseconds, table, build=BUILD):
+def delaying_device(name, milliseconds, table, build=BUILD, *tick_us):
     """What a rule sends to that routing table arrives so much later. Yields the program that holds the packets."""
     ip(f"tuntap add {name} mode tun", f"link set {name} up mtu 60000 txqueuelen 20000")
     for device in "all", name:
         for setting, value in ("route_localnet", 1), ("accept_local", 1), ("rp_filter", 0):
             Path(f"/proc/sys/net/ipv4/conf/{device}/{setting}").write_text(str(value))
-    with subprocess.Popen([build / "bin" / "keelhold-delay", name, str(milliseconds)], stdin=subprocess.PIPE) as relay:
+    with subprocess.Popen([build / "bin" / "keelhold-delay", name, str(milliseconds), *map(str, tick_us)], stdin=subprocess.PIPE) as relay:
         ip(f"route add 127.0.0.0/8 dev {name} table {table} src 127.0.0.1")
         yield relay
 
