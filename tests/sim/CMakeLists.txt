@@ -20,7 +20,10 @@ add_test(NAME some_seeds COMMAND keelhold-sim --seeds 1..40 --jobs 8)
 set_tests_properties(some_seeds PROPERTIES PROCESSORS 8 COST 1000 LABELS first)
 add_test(NAME simulator COMMAND keelhold-sim --seeds 1..300 --jobs 8)
 add_test(NAME simulator_restores COMMAND keelhold-sim --restores --seeds 1..40 --jobs 8)
-set_tests_properties(simulator simulator_restores PROPERTIES PROCESSORS 8 COST 1000)
+add_test(NAME simulator_spares COMMAND keelhold-sim --spares --seeds 1..30 --jobs 8)
+add_test(NAME simulator_restored_spares COMMAND keelhold-sim --spares --restores --seeds 1..10 --jobs 8)
+set_tests_properties(simulator simulator_restores simulator_spares simulator_restored_spares
+  PROPERTIES PROCESSORS 8 COST 1000)
 
 add_executable(simulator_test simulator_test.cpp)
 target_link_libraries(simulator_test PRIVATE keelhold_sim keelhold_test_ledger GTest::gmock_main)

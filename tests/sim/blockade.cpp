@@ -44,7 +44,7 @@ u32 draw_topics(Random& random, const std::array<u64, topics>& chances) {
 Blockade::Blockade(World& world, Epoch epoch, const std::set<Seat>& held)
     : stage_(world.stage), epoch_(epoch) {
   Random& random = stage_.random();
-  const std::size_t count = random.percent(85) ? stage_.cluster().f() : 0;
+  const std::size_t count = random.percent(85) ? stage_.cluster().dispensable() : 0;
   while (laggards_.size() < count && laggards_.size() + held.size() < world.seats.size()) {
     const SeatMachines& seat = *random.pick(world.seats);
     if (held.contains(seat.seat())) continue;

@@ -43,7 +43,7 @@ struct Child {
   const rlimit no_core{0, 0};
   setrlimit(RLIMIT_CPU, &cpu);
   setrlimit(RLIMIT_CORE, &no_core);
-  const RunResult result = campaign.run(seed, Verbosity::quiet);
+  const RunResult result = campaign.run(seed, Verbosity::quiet, campaign.sizes);
   Report report;
   if (result.failure) report.failure = result.failure->substr(0, result.failure->find('\n'));
   for (const auto& [what, times] : result.counts) report.counts.push_back({what, times});
@@ -76,11 +76,11 @@ CampaignResult run_campaign(const Campaign& campaign) {
   std::map<pid_t, Child> children;
   for (u64 seed = campaign.first_seed; seed <= campaign.last_seed || !children.empty();) {
     if (seed <= campaign.last_seed && children.size() < campaign.jobs) {
-      if ((!campaign.only_moving || draw_plan(seed).break_ins > 0) &&
-          (!campaign.only_wardens || draw_plan(seed).warden_thefts > 0) &&
-          (!campaign.only_sieges || draw_plan(seed).is_siege) &&
-          (!campaign.only_outages || draw_plan(seed).outages) &&
-          (!campaign.only_clocks || draw_plan(seed).has_clock_faults) &&
+      if ((!campaign.only_moving || draw_plan(seed, campaign.sizes).break_ins > 0) &&
+          (!campaign.only_wardens || draw_plan(seed, campaign.sizes).warden_thefts > 0) &&
+          (!campaign.only_sieges || draw_plan(seed, campaign.sizes).is_siege) &&
+          (!campaign.only_outages || draw_plan(seed, campaign.sizes).outages) &&
+          (!campaign.only_clocks || draw_plan(seed, campaign.sizes).has_clock_faults) &&
           (!campaign.only_drills || has_recovery_drills(seed))) {
         children.insert(start_child(campaign, seed));
         ++result.seeds;

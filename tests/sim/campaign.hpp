@@ -8,7 +8,8 @@ struct Campaign {
   u64 first_seed = 0;
   u64 last_seed = 0;
   unsigned jobs = 1;
-  RunResult (*run)(u64 seed, Verbosity) = run_seed;
+  RunResult (*run)(u64 seed, Verbosity, Sizes) = run_seed;
+  Sizes sizes = Sizes::usual;
   bool only_moving = false;  // skips the seeds without a MovingAttacker
   bool only_drills = false;
   bool only_clocks = false;   // and those without ClockFaults

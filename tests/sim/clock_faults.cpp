@@ -56,7 +56,7 @@ void ClockFaults::step_clocks() {
   const Duration lasts = random_.between(1ms, random_.one_of<Duration>({300ms, 3s, 10s, 30s}));
   stage_.note("some clocks are off by {:.3f} s, for {:.3f} s", in_seconds(step), in_seconds(lasts));
   stage_.count("clock steps");
-  const std::size_t tolerated = 2 * stage_.cluster().f();
+  const std::size_t tolerated = stage_.cluster().quorum() - 1;
   for (Clock* clock : choose_clocks()) {
     if (has_attacker_ && (clock->seat ? clock->is_wardens && wrong_wardens() >= tolerated : step < 0s))
       continue;

@@ -8,7 +8,7 @@ namespace keelhold::sim {
 // Now and then the operators set the ledger's time.
 //
 // Where an attacker steals keys too, it keeps clear of the threat model's limits, past which a stolen key is
-// believed: no gateway's clock is behind, and at most 2f wardens' clocks are wrong.
+// believed: no gateway's clock is behind, and fewer than a quorum of wardens' clocks are wrong.
 class ClockFaults {
  public:
   explicit ClockFaults(World& world);
@@ -56,7 +56,7 @@ class ClockFaults {
   std::optional<Seat> being_replaced_;
   bool has_attacker_;
   bool storming_ = true;
-  bool may_postdate_ = false;  // more than 2f wardens' clocks have been wrong at once
+  bool may_postdate_ = false;  // a quorum of wardens' clocks have been wrong at once
 };
 
 }  // namespace keelhold::sim

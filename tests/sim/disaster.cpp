@@ -44,10 +44,10 @@ class Wrecker {
   }
 
  private:
-  // Often just f + 1, the fewest that can vouch for all that was saved.
+  // Often just a blocking set, the fewest that can vouch for all that was saved.
   std::set<Seat> draw_surviving_seats() {
     const Cluster& cluster = stage_.cluster();
-    const u64 count = random_.percent(40) ? cluster.weak_quorum() : random_.between(1, cluster.seats());
+    const u64 count = random_.percent(40) ? cluster.blocking_set() : random_.between(1, cluster.seats());
     std::set<Seat> seats;
     while (seats.size() < count) seats.insert(static_cast<Seat>(random_.below(cluster.seats())));
     return seats;

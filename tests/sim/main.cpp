@@ -31,7 +31,7 @@ int run_many(Campaign campaign) {
   const u64 asked = result.seeds;
   const bool needs_coverage = asked >= seeds_for_coverage && !campaign.only_moving && !campaign.only_clocks &&
                               !campaign.only_drills && !campaign.only_wardens && !campaign.only_sieges &&
-                              !campaign.only_outages && campaign.run == run_seed;
+                              !campaign.only_outages && campaign.run == run_seed && campaign.sizes == Sizes::usual;
   const auto missed =
       needs_coverage ? never_exercised(result.counts, asked) : std::vector<std::string_view>{};
   // Further seeds must make up for it: on average, each event happens once in as many as were asked for.
@@ -55,8 +55,8 @@ int run_many(Campaign campaign) {
   print_counts(result.counts);
   fmt::print("{} of {} seeds passed\n", result.seeds - result.failures.size(), result.seeds);
   if (!result.failures.empty()) {
-    fmt::print("replay the first failure with: keelhold-sim {}--seed {}\n",
-               campaign.run == run_restores ? "--restores " : "", result.failures.begin()->first);
+    fmt::print("replay the first failure with: keelhold-sim {}{}--seed {}\n",
+               campaign.run == run_restores ? "--restores " : "", campaign.sizes == Sizes::usual ? "" : "--spares ", result.failures.begin()->first);
     return 1;
   }
   // Seeds that were skipped count too, so that the share means the same with any filter.
@@ -109,10 +109,13 @@ int run(int argc, char** argv) {
          "--restores", [&] { campaign.run = run_restores; },
          "Restore whole seats from snapshots, in place of the seeds' usual runs")
       ->excludes(day);
+  app.add_flag_callback(
+         "--spares", [&] { campaign.sizes = Sizes::with_spares; }, "Clusters of 6, 8 and 9 seats, which have spares")
+      ->excludes(day);
   app.add_option("--jobs", campaign.jobs, "How many seeds run at once")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  if (*one) return tell(seed, campaign.run(seed, messages ? Verbosity::messages : Verbosity::logs));
+  if (*one) return tell(seed, campaign.run(seed, messages ? Verbosity::messages : Verbosity::logs, campaign.sizes));
   if (*day) return tell(seed, run_day(seed));
   if (parse_range(range, campaign)) return run_many(campaign);
   fmt::print(stderr, "--seeds takes a range such as 1..1000\n");

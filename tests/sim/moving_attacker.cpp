@@ -16,7 +16,7 @@ constexpr u64 seed_salt = 0x6d6f76696e67;
 void draw_moving_attacker(u64 seed, Plan& plan) {
   Random random(seed ^ seed_salt);
   if (!random.percent(percent_of_seeds)) return;
-  plan.shape.seats = random.percent(92) ? 4 : 7;
+  if (plan.shape.thresholds().spares() == 0) plan.shape.seats = random.percent(92) ? 4 : 7;
   const u64 f = plan.shape.thresholds().f();
   plan.break_ins = f + (random.percent(85) ? random.between(1, f) : f + 1);
   plan.faulty_gateways = 1;

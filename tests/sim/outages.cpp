@@ -24,7 +24,7 @@ void draw_outages(u64 seed, Plan& plan) {
   Random random(seed ^ seed_salt);
   if (plan.is_siege || plan.break_ins > 0 || plan.warden_thefts > 0 || plan.has_clock_faults) return;
   if (!random.percent(percent_of_stormy_seeds)) return;
-  plan.shape.seats = random.percent(92) ? 4 : 7;
+  if (plan.shape.thresholds().spares() == 0) plan.shape.seats = random.percent(92) ? 4 : 7;
   const bool has_slow_disks = plan.shape.seats == 4 && random.percent(12);
   const Plan::Outages& outages =
       plan.outages.emplace(Plan::Outages{.lost_hosts = random.one_of<u64>({0, 1, 3, 6}),
@@ -94,7 +94,7 @@ bool Outages::end_known_stall() {
   const auto is_struck = [&](const auto& seat) { return has_witness_without_copy(*seat); };
   const auto out = std::ranges::count_if(
       world_.seats, [&](const auto& seat) { return world_.is_faulty(seat->seat()) || is_struck(seat); });
-  if (std::ranges::none_of(world_.seats, is_struck) || std::cmp_less_equal(out, stage_.cluster().f()))
+  if (std::ranges::none_of(world_.seats, is_struck) || std::cmp_less_equal(out, stage_.cluster().dispensable()))
     return false;
   stage_.count(known_stall_event);
   for (const auto& seat : world_.seats) {

@@ -42,9 +42,10 @@ std::vector<Fault> draw_faults(Random& random) {
 
 }  // namespace
 
-Plan draw_plan(u64 seed) {
+Plan draw_plan(u64 seed, Sizes sizes) {
   Random random(~seed);
   Plan plan{.shape = draw_shape(random)};
+  if (sizes == Sizes::with_spares) plan.shape.seats = random.one_of<Seat>({6, 6, 6, 8, 9});
   plan.wardens = {.period = Schedule::shortest_turn * plan.shape.seats * random.one_of({1, 1, 2}),
                   .origin = fakes::start_of_time,
                   .kill_first = random.percent(10),
@@ -60,7 +61,7 @@ Plan draw_plan(u64 seed) {
   plan.storm = random.between(3s, 20s);
   plan.fault_gap = random.one_of<Duration>({150ms, 500ms, 1500ms});
   plan.faults = draw_faults(random);
-  plan.is_siege = random.percent(12);
+  plan.is_siege = random.percent(sizes == Sizes::with_spares ? 40 : 12);
   if (plan.is_siege) {
     plan.wardens.kill_first = false;
     plan.faults = {Fault::attack, Fault::attack, Fault::attack, Fault::force_handover};

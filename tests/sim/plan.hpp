@@ -87,7 +87,9 @@ struct Plan {
   std::optional<Outages> outages;
 };
 
-Plan draw_plan(u64 seed);
+enum class Sizes : u8 { usual, with_spares };
+
+Plan draw_plan(u64 seed, Sizes sizes = Sizes::usual);
 // No faults, for a script to deal them. With the default period, no seat's turn comes soon.
 Plan calm_plan(const fakes::ClusterShape& shape, Duration period = WardenSettings().period);
 // An attacker holds the first leader's seat for a day of the default schedule.

@@ -109,8 +109,8 @@ bool RecoveryDrills::must_be_complete(const Wreck& wreck, const Descent& descent
   const auto is_honest = [&](Seat seat) {
     return !wreck.liars.contains(seat) && !wreck.rolled_back.contains(seat);
   };
-  return std::cmp_greater(std::ranges::count_if(intact_logs(descent.survivors, descent.flaws), is_honest),
-                          stage_.cluster().f());
+  return std::cmp_greater_equal(std::ranges::count_if(intact_logs(descent.survivors, descent.flaws), is_honest),
+                          stage_.cluster().blocking_set());
 }
 
 Expected<> RecoveryDrills::check(std::span<const Entry> journal) const {

@@ -27,11 +27,11 @@ class Ending {
 
   Expected<> run() {
     const Cluster& cluster = stage_.cluster();
-    const u64 count = random_.percent(60) ? cluster.weak_quorum() : random_.between(1, cluster.seats());
+    const u64 count = random_.percent(60) ? cluster.blocking_set() : random_.between(1, cluster.seats());
     const std::set<Seat> survivors = draw_seats(count);
     const std::set<Seat> liars = draw_seats(random_.percent(50) ? cluster.f() : 0);
     // Too few to have decided it. They take no part in the next view, so all the others do.
-    const std::set<Seat> behind = draw_seats(cluster.f());
+    const std::set<Seat> behind = draw_seats(cluster.dispensable());
     for (const DiskCopy& disk : disks_) {
       const Seat seat = disk.lease.seat;
       // The history is beside the point here, so all stores survive.

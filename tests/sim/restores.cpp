@@ -48,11 +48,11 @@ bool cannot_answer(const SeatMachines& seat) {
 
 }  // namespace
 
-Plan draw_restores_plan(u64 seed) {
+Plan draw_restores_plan(u64 seed, Sizes sizes) {
   Random random(seed ^ seed_salt);
-  const Plan usual = draw_plan(seed);
+  const Plan usual = draw_plan(seed, sizes);
   fakes::ClusterShape shape = usual.shape;
-  shape.seats = random.percent(85) ? 4 : 7;
+  if (sizes == Sizes::usual) shape.seats = random.percent(85) ? 4 : 7;
   // With the longest period, only forced handovers come between a snapshot and its return.
   Plan plan = calm_plan(shape, Schedule::shortest_turn * shape.seats * random.one_of({1, 2, 8}));
   plan.wardens.doors = usual.wardens.doors;
@@ -77,7 +77,7 @@ Restores::Restores(World& world)
     : world_(world),
       stage_(world.stage),
       random_(stage_.random()),
-      most_old_(std::size_t{stage_.cluster().f()} * (random_.percent(25) ? 1 : 2)) {
+      most_old_(random_.percent(25) ? stage_.cluster().f() : stage_.cluster().quorum() - 1) {
   snapshot_later();
   forget_seats_that_vote();
 }
@@ -98,7 +98,7 @@ void Restores::confirm_true_seats_later() {
   });
 }
 
-// Up to f seats may miss all that follows, so that with the restored they make a quorum that lacks it.
+// All but a quorum may miss all that follows, so that with the restored they make a quorum that lacks it.
 void Restores::snapshot_later() {
   in_storm(random_.between(200ms, 4s), [this] {
     std::vector<SeatSnapshot> by_seat;
@@ -108,13 +108,14 @@ void Restores::snapshot_later() {
     stage_.note("snapshots are taken, to come back in {:.3f} s", in_seconds(age));
     const std::vector<Seat> seats = shuffled_seats();
     const std::size_t f = stage_.cluster().f();
+    const std::size_t most = stage_.cluster().quorum() - 1;
     const bool is_trap = random_.percent(60);
-    if (is_trap) cut_off(std::span(seats).last(f), age);
+    if (is_trap) cut_off(std::span(seats).last(stage_.cluster().dispensable()), age);
     const Epoch epoch = stage_.watch.newest() != nullptr ? stage_.watch.newest()->epoch : Epoch{};
     in_storm(age, [=, this] {
-      if (!restore_some(std::span(seats).first(is_trap ? 2 * f : random_.between(1, 2 * f)), by_seat)) return;
+      if (!restore_some(std::span(seats).first(is_trap ? most : random_.between(1, most)), by_seat)) return;
       if (stage_.watch.newest()->epoch > epoch) stage_.count("restores across a handover");
-      if (is_trap) cut_off(std::span(seats).subspan(2 * f, f), random_.between(500ms, 8s));
+      if (is_trap) cut_off(std::span(seats).subspan(most, f), random_.between(500ms, 8s));
     });
     snapshot_later();
   });

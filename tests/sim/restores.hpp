@@ -5,10 +5,11 @@
 namespace keelhold::sim {
 
 // The seed's cluster and load, with faults that harm no disk and take over nothing.
-Plan draw_restores_plan(u64 seed);
+Plan draw_restores_plan(u64 seed, Sizes sizes);
 
 // Brings seats back from snapshots, wholly or machine by machine, and often hides the true seats from them.
-// At most 2f are *old* at a time: restored, and not yet voting on a state as new as the one that they lost.
+// Fewer than a quorum are *old* at a time: restored, and not yet voting on a state as new as the one that
+// they lost.
 class Restores {
  public:
   explicit Restores(World& world);

@@ -3,6 +3,7 @@
 #include "sim/audit.hpp"
 #include "sim/clock_faults.hpp"
 #include "sim/gateway_faults.hpp"
+#include "sim/lost_seats.hpp"
 #include "sim/moving_attacker.hpp"
 #include "sim/nemesis.hpp"
 #include "sim/operators.hpp"
@@ -122,7 +123,7 @@ void await_renewal(World& world, Renewal& renewal, Duration limit) {
   }
 }
 
-// As the runbook says under seats_awaited. With every seat back and sound, or f + 1 sure, nobody may need the
+// As the runbook says under seats_awaited. With every seat back and sound, or a blocking set sure, nobody may need the
 // word.
 void give_the_word_when_asked(World& world) {
   world.stage.scheduler.after(operators_look, [&world] {
@@ -136,7 +137,7 @@ void give_the_word_when_asked(World& world) {
              seat->incumbent().value().process()->replica()->report().disk.is_sure.value;
     };
     if (std::ranges::none_of(world.seats, is_out) ||
-        std::cmp_greater(std::ranges::count_if(world.seats, is_sure), world.stage.cluster().f()))
+        std::cmp_greater_equal(std::ranges::count_if(world.seats, is_sure), world.stage.cluster().blocking_set()))
       return;
     for (const auto& seat : world.seats) seat->confirm_disks_if_asked();
   });
@@ -192,10 +193,12 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   WardenThief thief(world);
   Outages outages(world, nemesis.disks());
   StallingAttacker staller(world);
+  LostSeats lost(world);
   SiegeWatch siege(world);
   weather_storm(world, siege);
 
   siege.end();
+  lost.calm();
   staller.calm();
   outages.calm();
   thief.calm();
@@ -238,12 +241,12 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
 
 }  // namespace
 
-RunResult run_seed(u64 seed, Verbosity verbosity) {
-  return run_plan(seed, draw_plan(seed), verbosity);
+RunResult run_seed(u64 seed, Verbosity verbosity, Sizes sizes) {
+  return run_plan(seed, draw_plan(seed, sizes), verbosity);
 }
 
-RunResult run_restores(u64 seed, Verbosity verbosity) {
-  World world(seed, draw_restores_plan(seed), verbosity);
+RunResult run_restores(u64 seed, Verbosity verbosity, Sizes sizes) {
+  World world(seed, draw_restores_plan(seed, sizes), verbosity);
   Stage& stage = world.stage;
   stage.note("seed {}: {}", seed, describe(world.plan));
   Workload workload(world);

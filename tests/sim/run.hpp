@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/plan.hpp"
 #include "sim/stage.hpp"
 
 namespace keelhold::sim {
@@ -11,9 +12,9 @@ struct RunResult {
 };
 
 // One seed, from a new cluster through a storm of faults to the final audit.
-RunResult run_seed(u64 seed, Verbosity verbosity);
+RunResult run_seed(u64 seed, Verbosity verbosity, Sizes sizes = Sizes::usual);
 // The same with Restores. If more than f seats were old at once, it may end in `recover` instead.
-RunResult run_restores(u64 seed, Verbosity verbosity);
+RunResult run_restores(u64 seed, Verbosity verbosity, Sizes sizes = Sizes::usual);
 // The same for day_plan(). It also fails unless the attacker did hold its seat.
 RunResult run_day(u64 seed);
 

@@ -15,7 +15,7 @@ constexpr Duration cold_start = 400ms;
 Duration bound_of(const World& world) {
   const Duration one_way = world.plan.weather.longest_delay;
   // The stated time counts from the batch's arrival.
-  return one_way + longest_delay(static_cast<int>(world.stage.cluster().f()),
+  return one_way + longest_delay(static_cast<int>(world.stage.cluster().dispensable()),
                                  2 * one_way + world.plan.job_times.longest_job);
 }
 

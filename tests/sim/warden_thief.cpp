@@ -25,7 +25,7 @@ std::shared_ptr<MemoryFiles> snapshot_of(const MemoryFiles& files) {
 void draw_warden_thief(u64 seed, Plan& plan) {
   Random random(seed ^ seed_salt);
   if (plan.break_ins > 0 || plan.is_siege || !random.percent(percent_of_seeds)) return;
-  plan.shape.seats = random.percent(88) ? 4 : 7;
+  if (plan.shape.thresholds().spares() == 0) plan.shape.seats = random.percent(88) ? 4 : 7;
   plan.warden_thefts = random.between(1, plan.shape.thresholds().f());
   plan.wardens.period = Schedule::shortest_turn * plan.shape.seats;
   plan.shape.max_lease = Schedule(plan.wardens, plan.shape.seats).lease();
@@ -113,7 +113,7 @@ void WardenThief::steal() {
   seats_[seat].replace_at = stage_.now() + unnoticed;
 
   // Some other wardens miss the replacement. Most stay down until the key is dead.
-  for (std::size_t absent = 0; absent < stage_.cluster().f(); ++absent) {
+  for (std::size_t absent = 0; absent < stage_.cluster().dispensable(); ++absent) {
     const Seat other = random_.pick(world_.seats)->seat();
     if (other == seat) continue;
     in_storm(random_.between(0s, unnoticed), [this, other] {
