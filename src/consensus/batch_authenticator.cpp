@@ -41,7 +41,7 @@ bool may_write(const Batch& batch) {
 // Tags usually settle it. If not: among f + 1 seats that list a batch, one is honest, so the first honest
 // seat to list it authenticated it. f + 1 seats check the signatures at once. The rest wait for their word,
 // and check only if it does not come.
-Time BatchAuthenticator::authenticate(Lane::Held& held, bool is_full) {
+Time BatchAuthenticator::authenticate(Lane::Held& held, bool is_full, Duration slot) {
   if (!held.untagged) held.untagged = find_untagged(*held.batch, context_.tag_keys);
   const Tip tip = held.batch->tip();
   if (is_full && !held.writes) held.writes = may_write(*held.batch);
@@ -61,8 +61,7 @@ Time BatchAuthenticator::authenticate(Lane::Held& held, bool is_full) {
   const std::vector<Seat> checkers = checkers_of(tip.lane.seat);
   if (std::ranges::find(checkers, context_.seat()) == checkers.end()) {
     // A checker may take a slot to start, and another to tell this replica.
-    const Time overdue = held.arrived + least_check_patience + 2 * context_.slots().length() +
-                         2 * context_.gauge.delay() + 3 * check_time_;
+    const Time overdue = held.arrived + least_check_patience + 2 * slot + 2 * context_.gauge.delay() + 3 * check_time_;
     if (now < overdue) return overdue;
     for (const Seat checker : checkers) {
       if (!summaries_.seat_lists(checker, tip)) excused_until_[checker] = now + excused_for;

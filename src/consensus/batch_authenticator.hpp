@@ -18,7 +18,7 @@ class BatchAuthenticator {
 
   // Goes on with a batch that is not known to be authentic or forged. Returns when to call again.
   // A replica that `is_full` takes a batch that writes only on the word of f + 1 seats.
-  Time authenticate(Lane::Held& held, bool is_full);
+  Time authenticate(Lane::Held& held, bool is_full, Duration slot);
   // The outcome of an Effects::RequestCheck, for a batch in one of `lanes`.
   void on_checked(CheckId id, std::optional<u32> forged, std::map<LaneId, Lane>& lanes);
 

@@ -18,8 +18,12 @@ class ClockSlots {
   // many blocks are quicker. Between distant sites they save more work than they add to the wait.
   static Duration long_delay(const Cluster& cluster);
 
+  // Those in which batches are cut and taken up: twice as long again while a JournalRate is busy. No timeout
+  // for a leader follows them.
+  ClockSlots for_batches(bool is_busy) const { return is_busy ? ClockSlots(2 * short_slots_, 2 * length_) : *this; }
+
   Duration length() const { return length_; }
-  // 1 or 2.
+  // 1, 2 or 4.
   std::size_t short_slots() const { return short_slots_; }
   // An honest leader never proposes two blocks closer together than this.
   Duration min_block_gap() const { return length_ / 2; }
@@ -28,13 +32,15 @@ class ClockSlots {
   Time next_after(Time time) const { return start_of(time) + length_; }
 
  private:
-  u8 short_slots_;
+  ClockSlots(std::size_t short_slots, Duration length) : short_slots_(short_slots), length_(length) {}
+
+  std::size_t short_slots_;
   Duration length_;
 };
 
 // Tells a lane that is busy in nearly every slot from one that carries lone requests. The first keeps to the
-// slots, and is waited for. The second waits for nothing. A long slot is busy only with two requests, so that
-// it takes the same load to be steady in either.
+// slots, and is waited for. The second waits for nothing. A longer slot is busy only with as many more requests,
+// so that it takes the same load to be steady in any.
 class LaneRhythm {
  public:
   void on_batch(const ClockSlots& slots, Time now, std::size_t requests);

@@ -19,14 +19,19 @@ LaneWriter::LaneWriter(const Cluster& cluster, const Lease& own, Runtime& runtim
     : cluster_(cluster),
       runtime_(runtime),
       end_{{own.terms.seat, own.terms.slot}, {own.terms.number, 1}},
-      replicas_(cluster.seats()) {}
+      replicas_(cluster.seats()),
+      rate_(cluster) {}
+
+ClockSlots LaneWriter::slots() const {
+  return ClockSlots(cluster_, quorum_delay_).for_batches(rate_.is_busy(runtime_.now()));
+}
 
 Time LaneWriter::next_batch_at() const {
   if (unexecuted_.size() >= limits::lane_batches || unexecuted_bytes_ >= window_.bytes(quorum_delay_))
     return never;
   // Batches grow as the credit runs out, so that it lasts through a long round trip.
   const auto skipped = static_cast<int>(2 * unexecuted_.size() / limits::lane_batches);
-  const ClockSlots slots(cluster_, quorum_delay_);
+  const ClockSlots slots = this->slots();
   const Time last = rhythm_.last_batch_at();
   const bool is_lone = unexecuted_.size() < max_lone_batches && !rhythm_.is_steady(slots, last);
   const bool is_bulky = skipped == 0 && last < last_bulk_at_ + beat;
@@ -37,7 +42,7 @@ Time LaneWriter::next_batch_at() const {
 SharedBatch LaneWriter::add(const std::vector<Request>& requests) {
   KEELHOLD_ASSERT(!requests.empty());
   const Time now = runtime_.now();
-  rhythm_.on_batch(ClockSlots(cluster_, quorum_delay_), now, requests.size());
+  rhythm_.on_batch(slots(), now, requests.size());
   if (unexecuted_.empty()) {
     query_at_ = now + beat;
     waiting_since_ = now;

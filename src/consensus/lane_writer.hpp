@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "consensus/context.hpp"
+#include "consensus/journal_rate.hpp"
 #include "consensus/lane_window.hpp"
 
 namespace keelhold {
@@ -23,6 +24,7 @@ class LaneWriter {
   Place executed() const { return {epoch_, executed_}; }
 
   void set_quorum_delay(Duration delay) { quorum_delay_ = delay; }
+  void on_header(const BlockHeader& header) { rate_.on_header(header, runtime_.now()); }
   // When the lane takes its next batch: `never` while its credit is used up.
   Time next_batch_at() const;
   // The requests fit in one batch. Send the result to every replica, successors too.
@@ -50,6 +52,7 @@ class LaneWriter {
     bool may_resend = false;   // once for each query
   };
 
+  ClockSlots slots() const;
   std::vector<SharedBatch> start_run();
   void check(Replica& from, const Forgery& forgery);
 
@@ -63,6 +66,7 @@ class LaneWriter {
   LaneWindow window_;
   std::vector<Replica> replicas_;  // by seat
   Duration quorum_delay_{};
+  JournalRate rate_;
   LaneRhythm rhythm_;
   Time last_bulk_at_;
   Time query_at_;

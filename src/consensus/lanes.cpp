@@ -7,6 +7,12 @@ namespace {
 
 using Authenticity = Lane::Authenticity;
 
+// A block writes about 40 KB to each seat's disks, however little it holds. So once batches keep coming more
+// often than the gap, lone ones too are taken up together. One caller that waits for each answer is slower.
+constexpr Duration prompt_batch_gap = 2700us;
+constexpr Duration prompt_burst = 24 * prompt_batch_gap;
+constexpr Duration shared_slot = 4ms;
+
 Lane::Held* first_unlogged(const Lane& lane) {
   const auto found = std::ranges::find(lane.chain(), LogMark{0}, &Lane::Held::logged);
   return found != lane.chain().end() ? *found : nullptr;
@@ -22,6 +28,8 @@ Lanes::Lanes(const Context& context, const SummaryTable& summaries, const Tips& 
       shares_(context.cluster),
       authenticator_(context, summaries),
       fetcher_(context),
+      rate_(context.cluster),
+      prompt_batches_(prompt_burst),
       young_until_(context.now() + context.slots().length() + context.gauge.delay()) {
   on_executed(executed);
 }
@@ -39,8 +47,9 @@ void Lanes::append_records(std::vector<OrderingRecord>& records) const {
 void Lanes::go_on_from(const Lanes& earlier) {
   is_full_ = earlier.is_full_;
   shares_ = earlier.shares_;
+  rate_ = earlier.rate_;
   for (const auto& [id, lane] : earlier.lanes_) {
-    if (lane.rhythm().is_steady(context_.slots(), context_.now())) lane_of(id).rhythm() = lane.rhythm();
+    if (lane.rhythm().is_steady(slots(), context_.now())) lane_of(id).rhythm() = lane.rhythm();
   }
 }
 
@@ -76,7 +85,8 @@ void Lanes::on_batch(const Lease& from, const SharedBatch& batch) {
   if (known != lanes_.end() && known->second.fill_gap(batch, now)) fetcher_.on_filled(*batch);
   if (!is_writer(from, *batch)) return;
   Lane& lane = lane_of(batch->lane);
-  lane.rhythm().on_batch(context_.slots(), now, batch->size());
+  lane.rhythm().on_batch(slots(), now, batch->size());
+  if (prompt_batches_.allows(now + prompt_burst)) prompt_batches_.spend(now, prompt_batch_gap);
   lane.append(batch, has_room(batch->lane.seat), now);
 }
 
@@ -176,19 +186,26 @@ Time Lanes::fill_gaps() {
 
 bool Lanes::has_steady_lane() const {
   return std::ranges::any_of(lanes_ | std::views::values,
-                             [slots = context_.slots(), now = context_.now()](const Lane& lane) {
+                             [slots = slots(), now = context_.now()](const Lane& lane) {
                                return lane.rhythm().is_steady(slots, now);
                              });
 }
 
+// Lone requests wait for no slot, but those that come close together share a block. The shared slots are the
+// clock's, so that all replicas take up the same batches.
+Time Lanes::lone_batches_due(Time last) const {
+  const Time spaced = last + context_.slots().min_block_gap();
+  if (prompt_batches_.allows(context_.now())) return spaced;
+  return std::max(spaced, last - last.time_since_epoch() % shared_slot + shared_slot);
+}
+
 // When every steady lane has sent its batch, or else half-way through.
 Time Lanes::slot_closes_at(Time last) const {
-  const ClockSlots slots = context_.slots();
+  const ClockSlots slots = this->slots();
   const Time now = context_.now();
   const Time start = slots.start_of(now);
   if (is_epoch_young()) return start;
-  // Lone requests wait for no slot, but those that come close together share a block.
-  if (!has_steady_lane()) return last + slots.min_block_gap();
+  if (!has_steady_lane()) return lone_batches_due(last);
   if (last >= start) return start + slots.length();
   for (const auto& [id, lane] : lanes_) {
     // A door's clock may be a little ahead.
@@ -248,7 +265,7 @@ Time Lanes::authenticate(Lane& lane) {
       break;
     }
     if (held->authenticity != Authenticity::authentic)
-      wake = std::min(wake, authenticator_.authenticate(*held, is_full_));
+      wake = std::min(wake, authenticator_.authenticate(*held, is_full_, slots().length()));
   }
   return wake;
 }

@@ -2,6 +2,7 @@
 
 #include "consensus/batch_authenticator.hpp"
 #include "consensus/gap_fetcher.hpp"
+#include "consensus/journal_rate.hpp"
 #include "consensus/lane_shares.hpp"
 #include "consensus/served_batches.hpp"
 
@@ -43,6 +44,7 @@ class Lanes {
   void on_prepared(const Tips& tips, SeatSet holders);
   void on_decided(const Block& block);
   void on_executed(const Tips& tips);
+  void on_header(const BlockHeader& header) { rate_.on_header(header, context_.now()); }
   void on_paid(Seat seat, PaidWork work) { shares_.on_paid(seat, work); }
 
   // Logs all that a block with these tips would execute now, and returns the last of those records: 0 if it
@@ -52,6 +54,7 @@ class Lanes {
   // An epoch's first batches were packed again, and have waited already. They wait for no slot, so that seats
   // which end one epoch after another cannot keep them from being certified.
   bool is_epoch_young() const { return context_.now() < young_until_; }
+  ClockSlots slots() const { return context_.slots().for_batches(rate_.is_busy(context_.now())); }
   bool has_steady_lane() const;
   // When to do something that is done once in a slot of the clock, and was last done at `last`.
   Time slot_closes_at(Time last) const;
@@ -70,6 +73,7 @@ class Lanes {
   bool is_writer(const Lease& lease, const Batch& batch) const;
   bool has_room(Seat seat);
   std::optional<std::vector<Lane::Held*>> batches_through(const Tip& tip);
+  Time lone_batches_due(Time last) const;
   Time log_batches();
   Time log_batches_of(Seat seat);
   void log(Lane::Held& held);
@@ -83,6 +87,8 @@ class Lanes {
   LaneShares shares_;
   BatchAuthenticator authenticator_;
   GapFetcher fetcher_;
+  JournalRate rate_;
+  Allowance prompt_batches_;
   Time young_until_;
   Time last_logged_at_;
   bool is_full_ = false;

@@ -28,7 +28,9 @@ Time Proposer::poll(View view) {
   if (now < proposed_at_ + gap) return proposed_at_ + gap;
   raise_tips(proposed_, agreement_.decided_tips());
   // A batch that missed its slot's block goes with the next slot's, unless that takes longer than this.
-  const Time impatient_at = table_drafted_at_ + slots.length() * 5 / 4;
+  // The bound on proposals has no room for the longer slots of a busy cluster, but for some of the delay.
+  const Time impatient_at =
+      table_drafted_at_ + std::min(lanes_.slots().length() * 5 / 4, slots.length() * 5 / 4 + context_.gauge.delay() / 4);
   const bool is_patient = now < impatient_at && lanes_.has_steady_lane();
   std::optional<Draft> draft = next_draft(is_patient);
   if (!draft) return is_patient ? impatient_at : never;

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "protocol/result.hpp"
+
+namespace keelhold {
+
+// Tells a busy cluster by how many requests add to its journal. Every door and replica sees that in the
+// headers, so they agree without a message. It goes by the process's own clock, since a faulty leader could
+// squeeze the blocks' dates.
+class JournalRate {
+ public:
+  explicit JournalRate(const Cluster& cluster) : seats_(cluster.seats()) {}
+
+  void on_header(const BlockHeader& header, Time now);
+  bool is_busy(Time now) const { return now < busy_until_; }
+
+ private:
+  u64 seats_;
+  Height height_;
+  u64 journal_size_ = 0;
+  u64 requests_ = 0;  // since the last count
+  Time counted_at_;
+  Time busy_until_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,98 @@
+// How many blocks a load makes: fewer as it grows, and no wait for a caller that is alone.
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "consensus/lane_writer.hpp"
+#include "unit/consensus/voter.hpp"
+
+namespace keelhold {
+namespace {
+
+struct Slots : testing::Test, Voter {
+  void grow_journal(u32 per_second, Duration length, u32 entries_each = 1) {
+    for (; length > 0s; length -= beat) {
+      settle(beat);
+      for (int block = 0; block < 5; ++block) {
+        ++header.height;
+        header.result_count = per_second / 100;
+        header.journal_size += u64{header.result_count} * entries_each;
+        ordering->lanes().on_header(header);
+      }
+      writer.on_header(header);
+    }
+  }
+
+  // Between a door's batches, once it has enough under way to keep to the slots.
+  Duration batch_gap() {
+    Duration gap{};
+    for (int batch = 0; batch < 6; ++batch) {
+      writer.add({keys.read_request(0, {ReadMember{}})});
+      gap = writer.next_batch_at() - runtime.now();
+      settle(gap);
+    }
+    writer.begin_epoch(writer.epoch() + 1);
+    return gap;
+  }
+
+  // The seats send lone batches in turn. Returns how many were not logged as they came.
+  int held_back(int batches, Duration gap) {
+    int held = 0;
+    for (int batch = 0; batch < batches; ++batch) {
+      const auto seat = static_cast<Seat>(batch % seats);
+      const SharedBatch next = batch_after(epoch, ends.try_emplace(seat, opening(seat)).first->second);
+      ends[seat] = next->tip();
+      ordering->on_message(member(seat).lease, next);
+      settle(100us);
+      held += ordering->lanes().last_logged_among({next->tip()}) == Time{} ? 1 : 0;
+      settle(gap - 100us);
+      tips.push_back(next->tip());
+    }
+    return held;
+  }
+
+  LaneWriter writer{cluster, identity.lease, runtime};
+  BlockHeader header;
+  std::map<Seat, Tip> ends;
+  std::vector<Tip> tips;
+};
+
+TEST_F(Slots, DoubleAtDoorsAndReplicasWhileTheJournalGrowsFastButGiveTheLeaderNoMoreTime) {
+  grow_journal(30'000, 3s);
+  const Duration slot = ordering->lanes().slots().length();
+  const Duration gap = batch_gap();
+  const Duration bound = ordering->leader_bound();
+  EXPECT_EQ(slot, ClockSlots(cluster, gauge.delay()).length());
+  grow_journal(40'000, 2s);
+  EXPECT_EQ(ordering->lanes().slots().length(), 2 * slot);
+  EXPECT_EQ(batch_gap(), 2 * gap);
+  EXPECT_EQ(ordering->leader_bound(), bound);
+  grow_journal(30'000, 5s);
+  EXPECT_EQ(ordering->lanes().slots().length(), slot);
+  EXPECT_EQ(batch_gap(), gap);
+}
+
+TEST_F(Slots, DoubleForNoPayrollAndNoReads) {
+  const Duration slot = ordering->lanes().slots().length();
+  grow_journal(500, 2s, 1000);
+  grow_journal(100'000, 2s, 0);
+  EXPECT_EQ(ordering->lanes().slots().length(), slot);
+}
+
+TEST_F(Slots, LoneBatchesThatKeepComingShareThem) {
+  settle(1s);
+  EXPECT_EQ(held_back(35, 3100us), 0);
+  held_back(70, 1600us);
+  tips.clear();
+  held_back(70, 1600us);
+  settle();
+  std::set<Time> take_ups;
+  for (const Tip& tip : tips) take_ups.insert(ordering->lanes().last_logged_among({tip}));
+  EXPECT_LE(take_ups.size(), 70 * 1600us / 4ms + 2);
+  settle(1s);
+  EXPECT_EQ(held_back(7, 3100us), 0);
+}
+
+}  // namespace
+}  // namespace keelhold
