@@ -113,6 +113,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Ordering on slots of the clock](ordering-on-slots.md)
 - [Prepares promise the disk, and summaries do not](prepares-promise-the-disk.md)
 - [Grouping batches, syncs and summaries](rounds.md) (superseded)
+- [Slots that follow the load](slots-that-follow-the-load.md)
 - [Slow disks cost latency, and neither leaders nor throughput](slow-disks.md)
 - [The careful flood, and what stands between p99 and its targets](the-careful-flood.md)
 - [Where the ordering path lost its time](the-ordering-path.md)
