@@ -9,7 +9,7 @@
 
 namespace keelhold {
 
-// Chunks that look-ups have read lately, by their roots. Any thread may use it.
+// What look-ups have lately learnt of chunks, by the chunks' roots. Any thread may use it.
 class ChunkCache {
  public:
   std::optional<Bytes> find(const Digest& root) {

@@ -29,6 +29,10 @@ u64 number_of(const JournalQueries::Question& question) {
   return std::visit([](const auto& kind) { return kind.query; }, question);
 }
 
+bool is_about_an_earlier_journal(const JournalQueries::Question& question) {
+  return std::holds_alternative<WalkAccount>(question) || std::holds_alternative<FindVerdict>(question);
+}
+
 bool is_for_book(const JournalQueries::Question& question) {
   const auto* read = std::get_if<ReadPage>(&question);
   return read != nullptr && std::holds_alternative<BookAfter>(read->page.start);
@@ -57,6 +61,7 @@ void JournalQueries::on_state(const Ledger& ledger) {
   ledger_ = &ledger;
   journal_ = &ledger.journal();
   recent_.on_state(*journal_);
+  cuts_.clear();
 }
 
 bool JournalQueries::is_open(CallerId caller, const Question& question) const {
@@ -211,6 +216,9 @@ JournalQueries::Next JournalQueries::step(Id id, Query& query) {
     query.member = *member;
   }
   if (!query.found.empty()) return prove_found(id, query);
+  // Before its entries, which would be lost if the second search were refused.
+  if (is_about_an_earlier_journal(query.question) && !query.prover.find_peaks(*journal_, tree_))
+    return find_cut(id, query);
   return std::visit([&](const auto& question) { return step(id, query, question); }, query.question);
 }
 
@@ -315,16 +323,27 @@ JournalQueries::Next JournalQueries::find(Id id, Query& query, const NumberIn& w
   return find(id, query, *position, wanted);
 }
 
+// The first entry beyond the query's journal, whose path has that journal's peaks.
+JournalQueries::Next JournalQueries::find_cut(Id id, Query& query) {
+  if (query.prover.has_cut()) return Next::reply;
+  if (const auto known = cuts_.find(query.journal_size); known != cuts_.end()) {
+    query.prover.set_cut(known->second);
+  } else if (auto found = in_memory(query.journal_size)) {
+    query.prover.set_cut(std::move(found->path));
+  } else {
+    return search(id, Sought{ChainFrom{.start = query.journal_size, .count = 1}},
+                  [this](Query& same, HistorySearches::Found cut) {
+                    if (cuts_.size() == max_cuts) cuts_.clear();
+                    same.prover.set_cut(cuts_[same.journal_size] = std::move(cut.entries.front().path));
+                  });
+  }
+  return Next::step;
+}
+
 JournalQueries::Next JournalQueries::prove_found(Id id, Query& query) {
   if (query.found.front().position >= query.journal_size)
     return query.page ? await_header(id, query) : Next::reply;
-  if (!query.prover.find_peaks(*journal_, tree_)) {
-    if (query.prover.has_cut()) return Next::reply;
-    return search(id, Sought{ChainFrom{.start = query.journal_size, .count = 1}},
-                  [](Query& same, HistorySearches::Found found) {
-                    same.prover.set_cut(std::move(found.entries.front().path));
-                  });
-  }
+  if (!query.prover.find_peaks(*journal_, tree_)) return find_cut(id, query);
   FoundEntry found = std::move(query.found.front());
   query.found.pop_front();
   return take(query, std::move(found));

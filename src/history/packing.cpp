@@ -15,15 +15,58 @@ namespace {
 constexpr std::size_t count_bytes = sizeof(u32);
 constexpr std::size_t length_bytes = 2;
 
-// Calls `visit` with every byte of the records, column by column. The work follows the number of bytes.
-template <class Byte, class Visit>
-void for_each_in_columns(std::vector<std::span<Byte>> records, Visit visit) {
-  for (std::size_t column = 0; !records.empty();) {
-    const std::size_t shortest = std::ranges::min(records, {}, &std::span<Byte>::size).size();
-    for (; column < shortest; ++column) {
-      for (const std::span<Byte> record : records) visit(record.data()[column]);
+constexpr std::size_t tile_side = 16;
+using TileRow [[gnu::vector_size(tile_side)]] = u8;
+
+// Four perfect shuffles transpose a square of 16 bytes by 16.
+void transpose_tile(auto source_row, auto target_row) {
+  TileRow rows[tile_side];
+  for (std::size_t row = 0; row < tile_side; ++row) std::memcpy(&rows[row], source_row(row), tile_side);
+  for (int round = 0; round < 4; ++round) {
+    TileRow mixed[tile_side];
+    for (std::size_t row = 0; row < tile_side / 2; ++row) {
+      const TileRow upper = rows[row];
+      const TileRow lower = rows[row + tile_side / 2];
+      mixed[2 * row] =
+          __builtin_shufflevector(upper, lower, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+      mixed[2 * row + 1] =
+          __builtin_shufflevector(upper, lower, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
     }
-    std::erase_if(records, [&](std::span<Byte> record) { return record.size() == shortest; });
+    std::memcpy(rows, mixed, sizeof rows);
+  }
+  for (std::size_t row = 0; row < tile_side; ++row) std::memcpy(target_row(row), &rows[row], tile_side);
+}
+
+// Copies every byte between the records and their columns, from whichever is const. The work follows the
+// number of bytes.
+template <class InRecord, class InColumn>
+void transpose(std::vector<std::span<InRecord>> records, InColumn* columns) {
+  for (std::size_t done = 0; !records.empty();) {
+    const std::size_t shortest = std::ranges::min(records, {}, &std::span<InRecord>::size).size();
+    const std::size_t count = records.size();
+    const std::size_t width = shortest - done;
+    // The last tile of each side overlaps the one before.
+    const bool has_tiles = std::min(count, width) >= tile_side;
+    const std::size_t side = has_tiles ? tile_side : 1;
+    for (std::size_t across = 0; across < width; across += side) {
+      for (std::size_t down = 0; down < count; down += side) {
+        const std::size_t column = std::min(across, width - side);
+        const std::size_t record = std::min(down, count - side);
+        const auto in_record = [&](std::size_t row) { return records[record + row].data() + done + column; };
+        const auto in_column = [&](std::size_t row) { return columns + (column + row) * count + record; };
+        const auto copy = [&](auto from, auto to) {
+          has_tiles ? transpose_tile(from, to) : void(*to(0) = *from(0));
+        };
+        if constexpr (std::is_const_v<InRecord>) {
+          copy(in_record, in_column);
+        } else {
+          copy(in_column, in_record);
+        }
+      }
+    }
+    columns += width * count;
+    done = shortest;
+    std::erase_if(records, [&](std::span<InRecord> record) { return record.size() == shortest; });
   }
 }
 
@@ -38,7 +81,7 @@ void pack_records(std::span<const ByteView> records, Bytes& out) {
   u8* next = plain.data() + count_bytes;
   for (const ByteView record : records) *next++ = static_cast<u8>(record.size());
   for (const ByteView record : records) *next++ = static_cast<u8>(record.size() >> 8);
-  for_each_in_columns<const u8>({records.begin(), records.end()}, [&](u8 byte) { *next++ = byte; });
+  transpose(std::vector(records.begin(), records.end()), next);
   compress(plain, out, FrameChecksum::add);
 }
 
@@ -63,8 +106,7 @@ std::optional<Bytes> unpack_records(ByteView packed, std::size_t max_bytes) {
     rest = rest.subspan(length);
   }
   if (!rest.empty()) return std::nullopt;
-  const u8* next = plain.data() + columns_at;
-  for_each_in_columns(std::move(records), [&](u8& byte) { byte = *next++; });
+  transpose(std::move(records), plain.data() + columns_at);
   return whole;
 }
 

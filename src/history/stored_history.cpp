@@ -11,6 +11,8 @@ constexpr std::size_t max_cached_headers = 512;
 // A broken checker can add any number. A read tries so many from the current one down, and as many others.
 constexpr std::size_t max_copies_tried = 16;
 constexpr std::size_t max_sweeps = 4096;
+// A branch is a subtree of a chunk with 2^branch_bits entries.
+constexpr unsigned branch_bits = 4;
 
 tl::unexpected<Flaw> flaw_from(const ObjectId& id, const Error& error) {
   return tl::unexpected(Flaw{error.unreadable ? Flaw::Kind::unreadable : Flaw::Kind::damaged, id.node,
@@ -189,19 +191,42 @@ FoundEntry StoredHistory::OpenChunk::entry(u64 index) const {
   return found;
 }
 
-Stored<StoredHistory::OpenChunk> StoredHistory::open_chunk(TreeNode top, Order order, const Choice& choose) {
+// A statement takes one entry from each chunk, and hashing the other 255 was half of its cost.
+bool StoredHistory::prove(OpenChunk& chunk, const Digest& root, std::optional<Position> only) {
+  if (chunk.entries.empty()) return false;
+  Digest expected = root;
+  const std::optional<Bytes> known = only ? branches_.find(root) : std::nullopt;
+  if (known) {
+    const auto roots = decode<std::vector<Digest>>(*known).value();
+    MerkleTree branches;
+    for (const Digest& one : roots) branches.append(one);
+    const u64 branch = (*only - chunk.first) >> branch_bits;
+    const auto own = std::span(chunk.entries).subspan(branch << branch_bits, 1U << branch_bits);
+    chunk.entries = std::vector(own.begin(), own.end());
+    chunk.first += branch << branch_bits;
+    chunk.above = branches.path(branch);
+    expected = branches.leaf(branch);
+  }
+  for (const Digest& leaf : leaves_of(chunk.entries)) chunk.tree.append(leaf);
+  if (chunk.tree.root() != expected) return false;
+  if (!known && shape_.fan_bits() > branch_bits) branches_.add(root, encode(chunk.tree.level(branch_bits)));
+  return true;
+}
+
+Stored<StoredHistory::OpenChunk> StoredHistory::open_chunk(TreeNode top, Order order, const Choice& choose,
+                                                           std::optional<Position> only) {
   OpenChunk chunk;
+  MerklePath above;
   const auto read_chunk = [&](const ObjectReader& object, u64 index) -> Expected<> {
     std::optional<Bytes> cached = recent_chunks_.find(object.tree()->leaf(index));
     auto bytes = cached ? Expected<Bytes>(std::move(*cached)) : std::move(object.chunks(index, 1).front());
     KEELHOLD_TRY(bytes);
-    chunk.bytes = std::move(*bytes);
-    chunk.entries = split_entries(chunk.bytes, shape_.fan_out()).value_or(std::vector<ByteView>());
-    chunk.tree = {};
-    for (const Digest& leaf : leaves_of(chunk.entries)) chunk.tree.append(leaf);
-    if (chunk.tree.root() != object.tree()->leaf(index)) return failure("a chunk does not have its root");
-    if (store_.overlap_width() > 1) recent_chunks_.add(object.tree()->leaf(index), chunk.bytes);
-    chunk.first = (top.id.number << shape_.segment_bits()) + index * shape_.fan_out();
+    OpenChunk read{(top.id.number << shape_.segment_bits()) + index * shape_.fan_out(), std::move(*bytes)};
+    read.entries = split_entries(read.bytes, shape_.fan_out()).value_or(std::vector<ByteView>());
+    if (!prove(read, object.tree()->leaf(index), only)) return failure("a chunk does not have its root");
+    if (store_.overlap_width() > 1 && read.entries.size() == shape_.fan_out())
+      recent_chunks_.add(object.tree()->leaf(index), read.bytes);
+    chunk = std::move(read);
     return {};
   };
   const auto go_down = [&](const ObjectReader& object) -> Expected<> {
@@ -210,13 +235,14 @@ Stored<StoredHistory::OpenChunk> StoredHistory::open_chunk(TreeNode top, Order o
     KEELHOLD_TRY(index);
     if (top.id.level == 0) KEELHOLD_TRY(read_chunk(object, *index));
     if (top.id.level > 0) top = {shape_.child(top.id, *index), object.tree()->leaf(*index)};
-    prepend(chunk.above, object.tree()->path(*index));
+    prepend(above, object.tree()->path(*index));
     return {};
   };
   while (chunk.first == no_position) {
     if (const Stored<> step = try_copies(object_with_rows(top), order, go_down); !step)
       return tl::unexpected(step.error());
   }
+  chunk.above.insert(chunk.above.end(), above.begin(), above.end());
   return chunk;
 }
 

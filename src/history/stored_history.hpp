@@ -97,7 +97,7 @@ class StoredHistory {
  private:
   using Reader = std::shared_ptr<const ObjectReader>;
 
-  // A chunk that has its root, and the way from there to the top.
+  // A chunk that has its root, or one branch of it, and the way from there to the top.
   struct OpenChunk {
     Position first = no_position;
     Bytes bytes;
@@ -105,6 +105,7 @@ class StoredHistory {
     MerkleTree tree;
     MerklePath above;
 
+    bool has(Position position) const { return position - first < entries.size(); }
     FoundEntry entry(u64 index) const;
   };
 
@@ -133,9 +134,13 @@ class StoredHistory {
   std::vector<std::vector<Digest>> named_children(NodeId page);
   std::vector<Bytes> remnants_of_roots(const TreeNode& node);
   void salvage_chunks(const TreeNode& segment, u64 first, ChunkRun& run);
-  Stored<OpenChunk> open_chunk(TreeNode top, Order order, const Choice& choose);
+  // With `only`, the result may be just the branch that has that position.
+  Stored<OpenChunk> open_chunk(TreeNode top, Order order, const Choice& choose,
+                               std::optional<Position> only = {});
+  // Hashes the entries. False unless they are the ones under `root`.
+  bool prove(OpenChunk& chunk, const Digest& root, std::optional<Position> only);
   // Each gives nothing if the cover lacks the chunk. They add to the effort and the flaw of `findings`.
-  std::optional<OpenChunk> chunk_at(const Cover& cover, Position position, Findings& findings);
+  std::optional<OpenChunk> chunk_at(const Cover& cover, Position position, bool is_alone, Findings& findings);
   std::optional<OpenChunk> chunk_with(const Cover& cover, Stream stream, u64 number, Findings& findings);
   // Among the subtrees that lack their rows. A search that takes too long goes on at the next call.
   const Subtree* search_summaries(const Cover& cover, Stream stream, u64 number, Findings& findings);
@@ -151,6 +156,7 @@ class StoredHistory {
   std::map<std::pair<Stream, u64>, Bracket> unfinished_searches_;
   std::map<StoredCopy, Reader> headers_;  // a cache, which check() and summary() bypass
   ChunkCache recent_chunks_;              // for a slow store; a directory has the kernel's
+  ChunkCache branches_;                   // the roots of a proved chunk's branches
 };
 
 }  // namespace keelhold

@@ -57,17 +57,19 @@ const Subtree* StoredHistory::search_summaries(const Cover& cover, Stream stream
 }
 
 std::optional<StoredHistory::OpenChunk> StoredHistory::chunk_at(const Cover& cover, Position position,
-                                                                Findings& findings) {
+                                                                bool is_alone, Findings& findings) {
   const SegmentNumber segment = position >> shape_.segment_bits();
   const auto top = std::ranges::upper_bound(
       cover, segment, {}, [&](const auto& one) { return shape_.end_segment(one->node.id); });
   if (top == cover.end() || shape_.first_segment((*top)->node.id) > segment) return std::nullopt;
   if (findings.effort++ == store_.chunks_per_look_up()) return std::nullopt;
-  auto chunk = open_chunk((*top)->node, Order::first_copy_first, [&](const ObjectReader& object) {
+  const auto choose = [&](const ObjectReader& object) {
     const unsigned level = object.copy().name.id.node.level;
     return level == 0 ? (position >> shape_.fan_bits()) % shape_.chunks()
                       : shape_.index_in_parent(shape_.over(segment, level - 1));
-  });
+  };
+  auto chunk = open_chunk((*top)->node, Order::first_copy_first, choose,
+                          is_alone ? std::optional(position) : std::nullopt);
   if (chunk) return std::move(*chunk);
   findings.flaw = chunk.error();
   return std::nullopt;
@@ -113,7 +115,11 @@ StoredHistory::Findings StoredHistory::follow(const Cover& cover, Position start
   Findings findings;
   std::optional<OpenChunk> chunk;
   for (Position next = start; next != no_position && findings.entries.size() < count;) {
-    if (!chunk || next - next % shape_.fan_out() != chunk->first) chunk = chunk_at(cover, next, findings);
+    if (!chunk || !chunk->has(next)) {
+      // Once two entries have been neighbours, more will be.
+      const auto gap = chunk ? std::max(next, chunk->first) - std::min(next, chunk->first) : no_position;
+      chunk = chunk_at(cover, next, gap > shape_.fan_out(), findings);
+    }
     if (!chunk) break;
     next = next_after(findings.entries.emplace_back(chunk->entry(next - chunk->first)));
   }

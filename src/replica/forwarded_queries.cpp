@@ -52,10 +52,15 @@ std::size_t cost_of(const HistoryQuery& query) {
   return microseconds_per_query + std::visit(reply_bytes, query) / bytes_per_microsecond;
 }
 
-std::optional<Digest> fingerprint_of(const ForwardedQuery& query) {
-  const auto* read = std::get_if<ReadPage>(&query.query);
-  if (read == nullptr || !read->page.waits) return std::nullopt;
-  return sha256({query.asker, read->signature, query_digest(query.query)});
+bool is_followers(const HistoryQuery& query) {
+  const auto* read = std::get_if<ReadPage>(&query);
+  return read != nullptr && read->page.waits;
+}
+
+// In an overload most queries are ones that were refused before, and a check costs more than a refusal.
+Digest fingerprint_of(const ForwardedQuery& query) {
+  const Signature signature = std::visit([](const auto& kind) { return kind.signature; }, query.query);
+  return sha256({query.asker, signature, query_digest(query.query)});
 }
 
 // A page needs no such check: it has only entries that name the member.
@@ -94,7 +99,7 @@ void ForwardedQueries::on_query(PeerId door, std::optional<Seat> other_seat, con
             cost_of(query.query),
             other_seat,
             fingerprint_of(query)};
-  if (is_verified(item)) item.cost = microseconds_per_repeat;
+  if (is_followers(item.query) && is_verified(item)) item.cost = microseconds_per_repeat;
   const auto institution = state != nullptr ? institution_of(item, *state) : std::nullopt;
   if (institution && other_seat) return queue_from_other_seat(std::move(item), *institution);
   if (!institution || !has_room(*institution, item)) return send(item.caller, empty_reply_to(item.query));
@@ -166,7 +171,7 @@ void ForwardedQueries::check_signatures(std::vector<Item> items) {
         for (const auto& [item, is_signed] : checked) {
           if (is_signed) {
             if (verified_.size() == max_fingerprints) verified_.clear();
-            if (item.fingerprint) verified_.insert(*item.fingerprint);
+            verified_.insert(item.fingerprint);
             signed_.push_back(item);
           } else {
             send(item.caller, empty_reply_to(item.query));

@@ -53,13 +53,11 @@ class ForwardedQueries final : public CallerLinks {
     HistoryQuery query;
     std::size_t cost = 0;  // in microseconds of the quota
     std::optional<Seat> other_seat;
-    std::optional<Digest> fingerprint;  // of a follower's key, signature, and what that signs
+    Digest fingerprint{};  // of the key, the signature, and what that signs
   };
 
   std::optional<InstitutionId> institution_of(const Item& item, const Executor& state) const;
-  bool is_verified(const Item& item) const {
-    return item.fingerprint && verified_.contains(*item.fingerprint);
-  }
+  bool is_verified(const Item& item) const { return verified_.contains(item.fingerprint); }
   bool has_room(InstitutionId institution, const Item& item) const;
   void queue_from_other_seat(Item item, InstitutionId institution);
   void check_signatures(std::vector<Item> items);

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "history/entries.hpp"
+#include "history/packing.hpp"
+#include "storage/compression.hpp"
 #include "unit/history/mixed_journal.hpp"
 
 namespace keelhold::history_test {
@@ -183,6 +185,30 @@ TEST_F(ReadingFullSize, FindsIdsAndFeedNumbers) {
   EXPECT_TRUE(history.check(object_with_rows(node({0, 0}))));
 }
 
+// The second look-up in a chunk hashes only the entry's own branch.
+TEST_F(ReadingFullSize, ProvesEachEntryOfAChunkThatItHasSeenBefore) {
+  for (Position position = 250; position < 530; ++position)
+    expect_entry(history.seek(cover, EntriesAt{position, 1}).entries.at(0), position);
+  const auto run = history.seek(cover, EntriesAt{260, 256});
+  ASSERT_EQ(run.entries.size(), 256U);
+  for (std::size_t index = 0; index < 256; ++index) expect_entry(run.entries[index], 260 + index);
+  EXPECT_LE(run.effort, 3U);
+}
+
+TEST_F(ReadingFullSize, GivesNoFalseEntryFromAChunkThatItHasSeenBefore) {
+  const SealedSegment sealed_segment = segment(0);
+  ObjectContents forged = segment_contents(shape, 0, *sealed_segment.entries).value();
+  derive_rows(shape, forged);
+  expect_entry(history.seek(cover, EntriesAt{300, 1}).entries.at(0), 300);
+  std::swap(forged.entries[300], forged.entries[301]);
+  files.put(file(forged.id), encode_object(shape, forged));
+  for (int attempt = 0; attempt < 2; ++attempt) {  // the first may fail for its old header
+    const auto findings = history.seek(cover, EntriesAt{300, 1});
+    EXPECT_TRUE(findings.entries.empty());
+    EXPECT_EQ(findings.flaw.value().kind, Flaw::Kind::damaged);
+  }
+}
+
 // One real segment in a journal of over 3 x 10^12 entries. Every other subtree is a random root.
 TEST_F(ReadingFullSize, ASparseTreeOfTrillionsHasNoCeilingAndCostsFewReads) {
   const SegmentNumber segments = 3'100'000'000'000 >> 16;
@@ -230,6 +256,29 @@ TEST_F(ReadingFullSize, ASparseTreeOfTrillionsHasNoCeilingAndCostsFewReads) {
   EXPECT_EQ(reads_to_prove(ChainFrom{0, (number << 16) + 40'000, 1}, 40'000), 5U);
   const Stream book{Stream::Kind::book, 3};
   EXPECT_EQ(reads_to_prove(NumberIn{book, 9000}, takers[book][8999]), 9U);
+}
+
+// Stored objects have this layout, however it is computed.
+TEST(Packing, PutsRecordsOfAnyLengthsInColumns) {
+  for (const std::size_t count : {1, 15, 16, 17, 100}) {
+    std::vector<Bytes> records;
+    Bytes whole;
+    for (std::size_t index = 0; index < count; ++index) {
+      Bytes& record = records.emplace_back(std::array{37, 16, 37, 90, 41}[index % 5]);
+      for (u8& byte : record) byte = whole.emplace_back(static_cast<u8>(whole.size() % 251));
+    }
+    Bytes columns;
+    for (std::size_t column = 0; columns.size() < whole.size(); ++column) {
+      for (const Bytes& record : records) {
+        if (column < record.size()) columns.push_back(record[column]);
+      }
+    }
+    Bytes packed;
+    pack_records(std::vector<ByteView>(records.begin(), records.end()), packed);
+    const Bytes plain = decompress(packed, 1 * mib).value();
+    EXPECT_TRUE(std::ranges::equal(ByteView(plain).last(columns.size()), columns)) << count;
+    EXPECT_EQ(unpack_records(packed, whole.size()), whole) << count;
+  }
 }
 
 TEST(Keys, NameOneObjectEach) {

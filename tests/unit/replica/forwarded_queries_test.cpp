@@ -112,6 +112,14 @@ TEST_F(OtherSeatsQueries, AreChargedToTheirSeatAndNotToTheMember) {
   EXPECT_EQ(all.size(), institutions + 3);
 }
 
+TEST_F(OtherSeatsQueries, CostNoSecondSignatureCheckWhenTheyAreAskedAgain) {
+  flood(1, 0, 1);
+  serve();
+  flood(1, 0, 1);
+  queries.poll();
+  EXPECT_EQ(queries.take_admitted(state).size(), 1U) << "it waits for a job";
+}
+
 TEST_F(OtherSeatsQueries, CanUseAFollowersSignatureOnlyNearItsCursor) {
   runtime.drive([this] { return queries.poll(); });
   const SigningKey key = keys.gateway_key(0);

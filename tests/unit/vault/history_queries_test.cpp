@@ -274,6 +274,20 @@ TEST_F(Queries, StatementsBeginWithinAMinuteIfASlowServiceCanReadThatMuch) {
   EXPECT_EQ(waiting.size(), 0U);
 }
 
+TEST_F(Queries, AboutOneEarlierJournalLookItsEndUpOnce) {
+  settle(30 * segment_entries + 3);
+  u64 look_ups = 0;
+  for (const auto& vault : vaults) {
+    vault->tamper = [&](HistoryMessage& message) {
+      look_ups += std::holds_alternative<LookedUp>(message) ? 1 : 0;
+      return Duration{};
+    };
+  }
+  for (Position position = 0; position < 10; ++position) expect_verdict(0, position, 5 * segment_entries + 1);
+  for (const auto& vault : vaults) vault->tamper = nullptr;
+  EXPECT_EQ(look_ups, 11U);
+}
+
 TEST_F(Queries, DamageMetByAQueryIsBypassedAndRepairedAtOnce) {
   settle(30 * segment_entries + 3);
   damage(stores[0], 2, 0);
