@@ -30,7 +30,7 @@ constexpr SegmentServer::Rates serving_rates{.bytes_per_second = 100 * mib,
 // about a tenth of this.
 constexpr Duration time_per_step = 40us;
 constexpr Duration::rep least_steps = 16;
-constexpr Duration::rep most_steps = 512;
+constexpr Duration::rep most_steps = 4096;
 
 SegmentNumber back_from(SegmentNumber end, SegmentNumber count) {
   return end - std::min(end, count);
@@ -194,7 +194,8 @@ Time Archive::poll() {
   const SegmentNumber found_safe = std::max({safe_below_, disk_.dropped_below(), first_own_segment_});
   const SegmentRange offered =
       disk_.present().size() > 0 ? disk_.present().bounds() : SegmentRange{sealed(), sealed()};
-  return std::min({wake, disk_.poll(safe_below_), announcer_.poll(now, {sealed(), offered, found_safe})});
+  // Searches do not read the ledger, so they go on while a block is executed, which in an overload is always.
+  return std::min({wake, searches_.poll(least_steps), disk_.poll(safe_below_), announcer_.poll(now, {sealed(), offered, found_safe})});
 }
 
 Time Archive::answer_queries() {

@@ -65,6 +65,9 @@ void LocalHistory::read(const FetchChunks& request, std::function<void(Chunks)> 
 }
 
 void LocalHistory::look_up(const Sought& sought, std::function<void(StoredHistory::Findings)> done) {
+  const auto* chain = std::get_if<ChainFrom>(&sought);
+  if (chain != nullptr && hooks_.lacks && hooks_.lacks(chain->start >> stored_.shape().segment_bits()))
+    return done({});
   runtime_.run(
       queue_,
       [&stored = stored_, &cover = hooks_.cover, sought] {

@@ -14,6 +14,8 @@ class LocalHistory {
     std::function<std::shared_ptr<const Cover>()> cover;
     // A request has met something that should be there, and is not, or not intact.
     std::function<void(const Flaw&)> on_flaw;
+    // If given, a look-up that begins in such a segment finds nothing at once, without waiting for a thread.
+    std::function<bool(SegmentNumber)> lacks;
   };
 
   LocalHistory(Runtime& runtime, Queue queue, StoredHistory& stored, const JournalTree& tree, Hooks hooks)

@@ -27,7 +27,8 @@ RecentSegments::RecentSegments(Runtime& runtime, Files& files, JournalTree& tree
       files_(tree.shape(), files),
       stored_(tree.shape(), files_, StoredHistory::ChunkCheck::checksum),
       local_(runtime, Queue::bulk_read, stored_, tree,
-             {[this] { return files_.cover(); }, [this](const Flaw& flaw) { on_flaw(flaw); }}),
+             {[this] { return files_.cover(); }, [this](const Flaw& flaw) { on_flaw(flaw); },
+              [this](SegmentNumber segment) { return !present_.contains(segment); }}),
       check_pace_(check_bytes_per_second),
       scrub_pace_(scrub_bytes_per_second),
       next_scrub_pass_(runtime.now() + shortest_scrub_pass) {
