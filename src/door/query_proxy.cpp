@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/overloaded.hpp"
+#include "protocol/caller_gone.hpp"
 #include "protocol/query_source.hpp"
 
 namespace keelhold {
@@ -70,8 +71,9 @@ void QueryProxy::on_query(CallerId caller, const HistoryQuery& query) {
 }
 
 void QueryProxy::on_caller_down(CallerId caller) {
-  reply_bytes_.erase(caller);
   followers_.erase(caller);
+  const auto replica = replicas_.own_replica();
+  if (reply_bytes_.erase(caller) > 0 && replica) peers_.send_to(*replica, caller_gone(caller));
 }
 
 // The door asks nothing again itself, so a replica that comes and goes costs one empty page for each query.

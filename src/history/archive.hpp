@@ -43,6 +43,9 @@ class Archive {
     queries_.add(caller, payer, query);
   }
 
+  // Their open queries end at once, with what they have.
+  void on_callers_gone(CallerId first, CallerId last) { queries_.end_queries_of(first, last); }
+
   // Cheap when there is nothing to do. Returns when it next wants to be called.
   Time poll();
   // The same, for all that reads the ledger. So not while a block is being executed.

@@ -90,6 +90,14 @@ void JournalQueries::add(CallerId caller, InstitutionId payer, const Question& q
   if (!waiters_.add(caller, payer, *read, runtime_.now())) links_.send(caller, empty_reply_to(question));
 }
 
+void JournalQueries::end_queries_of(CallerId first, CallerId last) {
+  std::vector<Id> ended;
+  for (auto caller = callers_.lower_bound(first); caller != callers_.upper_bound(last); ++caller) {
+    for (const auto& [number, id] : caller->second.numbers) ended.push_back(id);
+  }
+  for (const Id id : ended) reply(id);
+}
+
 void JournalQueries::release_waiters(Time now, std::size_t max_released) {
   for (std::size_t looks = 0; looks < max_released * looks_per_step && waiters_.next_due() <= now; ++looks) {
     const auto waiter = waiters_.look(*ledger_, now);
@@ -114,7 +122,7 @@ void JournalQueries::open(CallerId caller, InstitutionId payer, const Question& 
           .first->second;
   set_deadline(id, query, runtime_.now() + lifetime);
   ++open_by_payer_[payer];
-  callers_[caller].numbers.insert(number_of(question));
+  callers_[caller].numbers.emplace(number_of(question), id);
   callers_[caller].waiting.insert(id);
   start_waiting(caller);
 }

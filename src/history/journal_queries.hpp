@@ -25,6 +25,7 @@ class JournalQueries {
   void on_sealed(const SealedSegment& segment) { recent_.on_sealed(segment); }
   // Like work(), it reads the ledger.
   void add(CallerId caller, InstitutionId payer, const Question& question);
+  void end_queries_of(CallerId first, CallerId last);
 
   void work(std::size_t most_steps);
   Time next_wake();
@@ -67,7 +68,7 @@ class JournalQueries {
   };
 
   struct Caller {
-    std::set<u64> numbers;  // its own, of those that are open
+    std::map<u64, Id> numbers;  // its own, of those that are open
     std::set<Id> waiting;
     std::size_t started = 0;
   };

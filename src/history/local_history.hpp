@@ -21,7 +21,7 @@ class LocalHistory {
   LocalHistory(Runtime& runtime, Queue queue, StoredHistory& stored, const JournalTree& tree, Hooks hooks)
       : runtime_(runtime), queue_(queue), stored_(stored), tree_(tree), hooks_(std::move(hooks)) {}
 
-  // Each calls `done` later, once.
+  // Each calls `done` once: later, but see Hooks::lacks.
   void read(const FetchRoots& request, std::function<void(Roots)> done);
   void read(const FetchChunks& request, std::function<void(Chunks)> done);
   // The paths go as far up as this process knows.

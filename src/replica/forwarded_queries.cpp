@@ -1,6 +1,7 @@
 #include "replica/forwarded_queries.hpp"
 
 #include "base/overloaded.hpp"
+#include "protocol/caller_gone.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -93,7 +94,9 @@ void ForwardedQueries::on_query(PeerId door, std::optional<Seat> other_seat, con
   if (query.caller > caller_mask) return;
   auto link = std::ranges::find(doors_, door, [](const auto& entry) { return entry.second; });
   if (link == doors_.end()) link = doors_.emplace(++last_link_, door).first;
-  Item item{link->first << caller_bits | query.caller,
+  const CallerId caller = link->first << caller_bits | query.caller;
+  if (is_caller_gone(query)) return on_callers_gone(caller, caller);
+  Item item{caller,
             query.asker,
             query.query,
             cost_of(query.query),
@@ -130,7 +133,11 @@ void ForwardedQueries::queue_from_other_seat(Item item, InstitutionId institutio
 }
 
 void ForwardedQueries::on_link_down(PeerId door) {
-  std::erase_if(doors_, [&](const auto& entry) { return entry.second == door; });
+  const auto link = std::ranges::find(doors_, door, [](const auto& entry) { return entry.second; });
+  if (link == doors_.end()) return;
+  const CallerId first = link->first << caller_bits;
+  doors_.erase(link);
+  on_callers_gone(first, first | caller_mask);
 }
 
 Time ForwardedQueries::poll() {

@@ -31,6 +31,7 @@ class ForwardedQueries final : public CallerLinks {
       : verifier_(verifier), cluster_(verifier.cluster()), runtime_(runtime), links_(links) {}
 
   std::function<void(const JournalRun&)> on_own_answer;
+  std::function<void(CallerId first, CallerId last)> on_callers_gone = [](CallerId, CallerId) {};
 
   // `other_seat` is the door's, unless that is this replica's. `state` is null while the replica has none.
   void on_query(PeerId door, std::optional<Seat> other_seat, const ForwardedQuery& query,

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/caller_gone.hpp"
 #include "protocol/query_source.hpp"
 #include "unit/door/lone_door.hpp"
 
@@ -261,6 +262,16 @@ TEST_F(OpenDoor, SendsOneMessageForAFollowersQueryHoweverOftenItsReplicaComesAnd
   }
   EXPECT_EQ(told_callers<PageReply>().size(), 1U);
   EXPECT_EQ((sent_to<DoorLinkMessage, ForwardedQuery>(member(own_seat)).size()), 1U);
+}
+
+TEST_F(OpenDoor, TellsItsReplicaWhenACallerThatHasAskedHangsUp) {
+  const CallerId asker = call(keys.gateway_key(0));
+  ask(asker, FindVerdict{7, 0, 0, 1, 1});
+  door.on_caller_down(call(keys.gateway_key(1)));
+  door.on_caller_down(asker);
+  const auto forwarded = sent_to<DoorLinkMessage, ForwardedQuery>(member(own_seat));
+  ASSERT_EQ(forwarded.size(), 2U);
+  EXPECT_TRUE(is_caller_gone(forwarded[1]) && forwarded[1].caller == asker);
 }
 
 TEST_F(OpenDoor, AsksAnotherSeatOnlyWhatItsCallerMeansForThatSeat) {

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "fakes/fake_process.hpp"
+#include "protocol/caller_gone.hpp"
 
 namespace keelhold {
 namespace {
@@ -118,6 +119,21 @@ TEST_F(OtherSeatsQueries, CostNoSecondSignatureCheckWhenTheyAreAskedAgain) {
   flood(1, 0, 1);
   queries.poll();
   EXPECT_EQ(queries.take_admitted(state).size(), 1U) << "it waits for a job";
+}
+
+TEST_F(OtherSeatsQueries, AreEndedOnlyByTheirOwnDoor) {
+  runtime.drive([this] { return queries.poll(); });
+  flood(own_seat, 0, 1);
+  serve();
+  const CallerId caller = std::get<CallerId>(queries.take_admitted(state).at(0));
+  int ends = 0;
+  queries.on_callers_gone = [&](CallerId first, CallerId last) { ends += first <= caller && caller <= last ? 1 : 0; };
+  queries.on_query(2, Seat{1}, caller_gone(0), &state);
+  queries.on_link_down(2);
+  EXPECT_EQ(ends, 0);
+  queries.on_query(own_seat + 1U, std::nullopt, caller_gone(0), &state);
+  queries.on_link_down(own_seat + 1U);
+  EXPECT_EQ(ends, 2);
 }
 
 TEST_F(OtherSeatsQueries, CanUseAFollowersSignatureOnlyNearItsCursor) {

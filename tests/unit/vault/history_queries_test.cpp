@@ -288,6 +288,30 @@ TEST_F(Queries, AboutOneEarlierJournalLookItsEndUpOnce) {
   EXPECT_EQ(look_ups, 11U);
 }
 
+TEST_F(Queries, OfACallerThatHasGoneCostNoLookUp) {
+  settle(30 * segment_entries + 3);
+  Archive& archive = replicas[0]->archive;
+  for (u64 number = 0; number < 30; ++number)
+    archive.on_query(1 + number % 3, entries[number].question(number, entries.size()));
+  archive.on_callers_gone(2, 2);
+  replicas[0]->runtime.wake();
+  scheduler.run_for(1s);
+  EXPECT_EQ(verdicts_given(), 20U);
+}
+
+TEST_F(Queries, AreLookedUpWhileABlockIsExecuted) {
+  settle(30 * segment_entries + 3);
+  ReplicaProcess& replica = *replicas[0];
+  replica.runtime.drive([&] { return replica.archive.poll(); });
+  for (u64 number = 1; number <= 500; ++number) ask_for_old_verdict(number);
+  for (int gap_between_blocks = 0; gap_between_blocks < 3; ++gap_between_blocks) {
+    scheduler.run_for(200ms);
+    replica.archive.answer_queries();
+    replica.runtime.wake();
+  }
+  EXPECT_EQ(verdicts_given(), 500U);
+}
+
 TEST_F(Queries, DamageMetByAQueryIsBypassedAndRepairedAtOnce) {
   settle(30 * segment_entries + 3);
   damage(stores[0], 2, 0);
