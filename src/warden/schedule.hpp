@@ -11,7 +11,7 @@ class Schedule {
   static constexpr Duration longest_period = 19min;  // leaves a minute for the rebuild itself
   static constexpr Duration shortest_turn = 2s;
   static constexpr Duration longest_drain = 3s;
-  static constexpr Duration longest_door_drain = 6s;
+  static constexpr Duration longest_door_drain = 20s;
 
   Schedule(const WardenSettings& settings, Seat seats);
 

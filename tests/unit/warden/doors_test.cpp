@@ -159,6 +159,11 @@ TEST_F(DoorKeeping, ABusyDoorDrainsForLongerButNoClaimKeepsItBeyondAQuarterOfThe
   }
 }
 
+TEST(DoorDrains, SendTheSuccessorFiveHundredCallersASecond) {
+  const Schedule schedule({.period = 8min}, 7);
+  EXPECT_EQ(schedule.door_drain(9000, schedule.slack()), 18s);
+}
+
 TEST(DoorDrains, AreNotStretchedTowardsTheEndOfTheLease) {
   const Schedule schedule({.period = 20s}, 4);
   EXPECT_EQ(schedule.door_drain(20'000, schedule.slack() / 2 + 2s), 2s);
