@@ -62,6 +62,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Finding an id among 35,000 segments](finding-old-verdicts.md) (superseded)
 - [A follower is told at once that its query has gone](followers-through-a-handover.md)
 - [An hour at full size](full-size.md)
+- [History keeps up in an overload](history-in-an-overload.md)
 - [Look-ups after a surge](look-ups-after-a-surge.md)
 - [Repairing a segment that no seat has whole](repairing-segments.md) (superseded)
 - [What a segment's file stores besides its entries](segment-file.md) (superseded)
