@@ -16,6 +16,8 @@ using fakes::TestCluster;
 // Seat 0's, of four.
 class ClockChecks : public testing::Test, public WardenLinks {
  protected:
+  explicit ClockChecks(Seat seats = 4) : keys({.seats = seats}) {}
+
   void SetUp() override { check.poll(); }
 
   void send_to_agent(HostId /*host*/, const ToAgent& /*message*/) override {}
@@ -46,6 +48,21 @@ TEST_F(ClockChecks, FOthersAreTooFewAndAnyTwoFWillDo) {
   EXPECT_FALSE(is_confirmed());
   answer(3);
   EXPECT_TRUE(is_confirmed());
+}
+
+struct ClockChecksWithSpares : ClockChecks {
+  ClockChecksWithSpares() : ClockChecks(6) {}
+};
+
+// Two sets of 2f + 1 wardens among six need share none.
+TEST_F(ClockChecksWithSpares, TheRestOfAQuorumMustConfirmAndHaveSavedTheNews) {
+  answer(1);
+  answer(2);
+  EXPECT_FALSE(is_confirmed());
+  EXPECT_FALSE(check.is_announced(runtime.now()));
+  answer(5);
+  EXPECT_TRUE(is_confirmed());
+  EXPECT_TRUE(check.is_announced(runtime.now()));
 }
 
 TEST_F(ClockChecks, TheyMustAgreeWithinTwiceTheSkewEitherWay) {
