@@ -128,7 +128,8 @@ HistorySearches::HistorySearches(const Cluster& cluster, Seat own_seat, Runtime&
 
 HistorySearches::Id HistorySearches::start(const Target& target, InstitutionId payer, u64 place,
                                            bool is_for_book, std::function<void(Found)> done) {
-  Search& search = searches_[++last_id_] = {target, payer, place, std::move(done), key_of(target, payer)};
+  Search begun{target, payer, place, std::move(done), key_of(target, payer), SourceRound(neighbours_)};
+  Search& search = searches_.emplace(++last_id_, std::move(begun)).first->second;
   payers_[payer].waiting.add({place, last_id_}, is_for_book);
   wake_at(last_id_, search, runtime_.now() + longest_wait_to_start);
   return last_id_;
@@ -229,20 +230,15 @@ void HistorySearches::search_here(Id id, Search& search) {
 std::optional<PeerId> HistorySearches::next_source(const Search& search) const {
   const Time now = runtime_.now();
   const auto segment = segment_of(search.target);
-  const auto may_have = [&](PeerId peer, const Neighbour& neighbour) {
-    if (search.tried.contains(peer)) return false;
-    return segment ? neighbour.offered.contains(*segment) : neighbour.offered.first < neighbour.offered.end;
-  };
+  const std::set<Seat> asked_seats = search.sources.asked_seats();
   // A seat's second source comes after every other seat's first, however many links a faulty one opens.
-  std::optional<std::tuple<bool, bool, Duration, PeerId>> best;
-  for (const auto& [peer, neighbour] : neighbours_.all()) {
-    if (!may_have(peer, neighbour)) continue;
-    const bool must_be_asked = late_.find(peer, neighbour.seat, search.key) == nullptr;
-    const std::tuple rank(must_be_asked, search.seats_tried.contains(neighbour.seat),
-                          reputations_.cost(neighbour, now), peer);
-    if (!best || rank < *best) best = rank;
-  }
-  return best ? std::optional(std::get<PeerId>(*best)) : std::nullopt;
+  using Rank = std::tuple<bool, bool, Duration>;
+  return search.sources.next([&](PeerId peer, const Neighbour& source) -> std::optional<Rank> {
+    if (segment ? !source.offered.contains(*segment) : source.offered.first >= source.offered.end)
+      return std::nullopt;
+    const bool must_be_asked = late_.find(peer, source.seat, search.key) == nullptr;
+    return Rank(must_be_asked, asked_seats.contains(source.seat), reputations_.cost(source, now));
+  });
 }
 
 void HistorySearches::move_on(Id id) {
@@ -251,7 +247,7 @@ void HistorySearches::move_on(Id id) {
   const std::optional<PeerId> next = next_source(search);
   if (!next) {
     // Of any 2f + 1 seats, an honest one has each safe segment, so after their denials silence means little.
-    std::set<Seat> denied = search.seats_tried;
+    std::set<Seat> denied = search.sources.asked_seats();
     for (const auto& [peer, asked] : search.asked) denied.erase(asked.source.seat);
     if (search.asked.empty() || (search.last_wait && now >= search.wake)) return finish(id, {});
     if (std::exchange(search.last_wait, true)) return;
@@ -259,8 +255,7 @@ void HistorySearches::move_on(Id id) {
     return wake_at(id, search, now + (hopeless ? next_source_after : last_source_patience));
   }
   const Neighbour& source = *neighbours_.find(*next);
-  search.tried.insert(*next);
-  search.seats_tried.insert(source.seat);
+  search.sources.on_asked(*next, source);
   search.last_wait = false;
   wake_at(id, search, now + patience());
   if (const LateReplies::Kept* kept = late_.find(*next, source.seat, search.key)) {

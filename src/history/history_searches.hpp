@@ -4,8 +4,8 @@
 
 #include "history/late_replies.hpp"
 #include "history/local_history.hpp"
-#include "history/neighbours.hpp"
 #include "history/search_window.hpp"
+#include "history/source_round.hpp"
 
 namespace keelhold {
 
@@ -60,9 +60,8 @@ class HistorySearches {
     u64 place = 0;
     std::function<void(Found)> done;
     LateReplies::Key key;
-    std::set<PeerId> tried;
-    std::map<PeerId, Asked> asked;
-    std::set<Seat> seats_tried;
+    SourceRound sources;
+    std::map<PeerId, Asked> asked;  // and not heard out yet
     bool last_wait = false;
     Time wake = never;
     Time started;

@@ -1,5 +1,7 @@
 #include "history/segment_fetcher.hpp"
 
+#include <ranges>
+
 #include "history/entries.hpp"
 
 namespace keelhold {
@@ -41,7 +43,8 @@ bool SegmentFetcher::may_fetch(NodeId node) const {
 
 void SegmentFetcher::fetch(const TreeNode& node, std::function<void(Outcome)> done) {
   KEELHOLD_ASSERT(!downloads_.contains(node.id));
-  Download& download = downloads_[node.id] = {node, std::move(done), setbacks_.contains(node.id)};
+  Download begun{node, std::move(done), SourceRound(neighbours_), setbacks_.contains(node.id)};
+  Download& download = downloads_.emplace(node.id, std::move(begun)).first->second;
   download.asks_for_all =
       download.asks_everybody && setbacks_.at(node.id).failures % tries_per_whole_reading == 2;
   if (node.id.level == 0) download.chunks.resize(shape_.chunks());
@@ -52,36 +55,21 @@ bool SegmentFetcher::is_whole(const Download& download) {
   return !download.roots.empty() && std::ranges::none_of(download.chunks, &Bytes::empty);
 }
 
-// A link that has gone since it was tried may be back as any of its seat's, so none of those is new.
-bool SegmentFetcher::has_had_its_turn(const Download& download, PeerId peer, const Neighbour& source) const {
-  return std::ranges::any_of(download.tried, [&](const auto& one) {
-    const auto& [link, tried] = one;
-    return link == peer || (link && tried.seat == source.seat && tried.role == source.role &&
-                            neighbours_.find(*link) == nullptr);
-  });
-}
-
 std::optional<PeerId> SegmentFetcher::choose_source(const Download& download) const {
   const SegmentNumber last = shape_.end_segment(download.node.id) - 1;
-  std::optional<PeerId> best;
-  Duration best_cost = Duration::max();
-  for (const auto& [peer, neighbour] : neighbours_.all()) {
+  return download.sources.next([&](PeerId /*peer*/, const Neighbour& neighbour) -> std::optional<Duration> {
     // A replica may have sealed more since it last spoke.
     const bool offers = neighbour.sealed ? last >= neighbour.offered.first : neighbour.offered.contains(last);
-    if ((!offers && !download.asks_everybody) || has_had_its_turn(download, peer, neighbour)) continue;
+    if (!offers && !download.asks_everybody) return std::nullopt;
     const auto busy = std::ranges::count_if(downloads_, [seat = neighbour.seat](const auto& one) {
       return one.second.turn && one.second.turn->neighbour.seat == seat;
     });
-    const Duration cost = reputations_.cost(neighbour, runtime_.now()) * (1 + busy);
-    if (cost >= best_cost) continue;
-    best = peer;
-    best_cost = cost;
-  }
-  return best;
+    return reputations_.cost(neighbour, runtime_.now()) * (1 + busy);
+  });
 }
 
 bool SegmentFetcher::begin_turn(Download& download) {
-  const bool is_own = download.asks_everybody && !download.tried.contains(std::nullopt);
+  const bool is_own = download.asks_everybody && !download.has_read_own_copy;
   const Source source = is_own ? std::nullopt : choose_source(download);
   if (!is_own && !source) return false;
   const Time now = runtime_.now();
@@ -139,11 +127,9 @@ void SegmentFetcher::receive(Source source, const Roots& reply) {
 void SegmentFetcher::take_roots(Download& download, std::vector<Digest> roots) {
   download.roots = std::move(roots);
   // Those who could not give the roots may still have chunks.
-  std::erase_if(download.tried, [&](const auto& one) {
-    return !one.first || download.deniers.contains({one.second.role, one.second.seat}) ||
-           download.remnant_bytes.contains(one.second.seat);
-  });
-  download.deniers.clear();
+  const auto with_remnants = std::views::keys(download.remnant_bytes);
+  download.sources.ask_again({with_remnants.begin(), with_remnants.end()});
+  download.has_read_own_copy = false;
   download.remnants.clear();
 }
 
@@ -247,8 +233,9 @@ void SegmentFetcher::check_chunks(Download& download, const Chunks& reply) {
 void SegmentFetcher::end_turn(Download& download) {
   const Turn turn = *download.turn;
   download.turn.reset();
-  download.tried[turn.source] = turn.neighbour;
+  download.has_read_own_copy = download.has_read_own_copy || !turn.source;
   if (!turn.source) return;
+  download.sources.on_asked(*turn.source, turn.neighbour);
   const Time now = runtime_.now();
   const Duration took = now - turn.started;
   if (turn.has_lied) {
@@ -261,8 +248,7 @@ void SegmentFetcher::end_turn(Download& download) {
     reputations_.on_failed(turn.neighbour, took + (now < turn.deadline ? untried_source : took), now);
     if (now >= turn.deadline)
       timeout_ = std::clamp(2 * (turn.deadline - turn.started), timeout_, max_timeout);
-    if (!turn.awaits_reply && !turn.is_unsure)
-      download.deniers.emplace(turn.neighbour.role, turn.neighbour.seat);
+    if (!turn.awaits_reply && !turn.is_unsure) download.sources.on_denied(*turn.source);
   }
 }
 
@@ -284,10 +270,11 @@ void SegmentFetcher::finish(Download download) {
         max_pause * static_cast<Duration::rep>(1 + setbacks_.size() / setbacks_per_pause);
     setback.pause = std::clamp<Duration>(2 * setback.pause, first_pause, longest);
     setback.not_before = runtime_.now() + setback.pause;
-    for (const auto& [role, seat] : download.deniers) {
-      if (role == Role::replica) ++outcome.denying_replicas;
-      if (role == Role::vault && seat != own_seat_ && download.asks_everybody) ++outcome.denying_vaults;
-    }
+    std::set<Seat> vaults = download.sources.denying_seats(Role::vault);
+    vaults.erase(own_seat_);
+    if (download.asks_everybody && !download.sources.may_have_it(own_seat_, Role::vault))
+      outcome.denying_vaults = vaults.size();
+    outcome.denying_replicas = download.sources.denying_seats(Role::replica).size();
   }
   download.done(std::move(outcome));
 }

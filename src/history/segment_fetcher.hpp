@@ -1,10 +1,8 @@
 #pragma once
 
-#include <set>
-
 #include "history/local_history.hpp"
-#include "history/neighbours.hpp"
 #include "history/remnants.hpp"
+#include "history/source_round.hpp"
 
 namespace keelhold {
 
@@ -18,8 +16,8 @@ class SegmentFetcher {
     bool is_whole = false;
     std::vector<Digest> roots;
     Bytes entries;  // of a segment
-    // If it is not whole: how many seats have said that they lack what is missing. No vault of this seat
-    // counts.
+    // If it is not whole: how many seats have said that they lack what is missing. This seat's vaults are not
+    // counted, and no others are while one of those may have it.
     std::size_t denying_vaults = 0;
     std::size_t denying_replicas = 0;
   };
@@ -60,13 +58,13 @@ class SegmentFetcher {
   struct Download {
     TreeNode node;
     std::function<void(Outcome)> done;
+    SourceRound sources;
     bool asks_everybody = false;
     bool asks_for_all = false;  // since a source may have what is missing under another number
     std::vector<Digest> roots;
     std::vector<Bytes> chunks;
     std::optional<Turn> turn;
-    std::map<Source, Neighbour> tried;
-    std::set<std::pair<Role, Seat>> deniers;
+    bool has_read_own_copy = false;
     // Of the roots while those are unknown, and then by chunk.
     std::map<u64, std::vector<Remnant>> remnants;
     std::map<Seat, u64> remnant_bytes;
@@ -80,7 +78,6 @@ class SegmentFetcher {
   };
 
   static bool is_whole(const Download& download);
-  bool has_had_its_turn(const Download& download, PeerId peer, const Neighbour& source) const;
   std::optional<PeerId> choose_source(const Download& download) const;
   // False if no source is left.
   bool begin_turn(Download& download);

@@ -26,7 +26,8 @@ void CheckpointSource::on_peer_up(PeerId peer, const Lease& lease) {
 }
 
 void CheckpointSource::on_peer_down(PeerId peer) {
-  if (vaults_.erase(peer) > 0 && peer == receiver_) release();
+  vaults_.erase(peer);
+  release(peer);
 }
 
 void CheckpointSource::on_message(PeerId peer, const CheckpointMessage& message, const Chain& chain) {
@@ -42,10 +43,11 @@ void CheckpointSource::on_message(PeerId peer, const CheckpointMessage& message,
   if (piece != nullptr) return send_piece(peer, *piece);
   const auto* manifest = std::get_if<FetchManifest>(&message);
   if (manifest == nullptr) return;
-  release();
-  sending_ = checkpoints_.find(manifest->checkpoint);
-  receiver_ = peer;
-  if (sending_) peers_.send_to(peer, HistoryMessage{AboutCheckpoint{sending_->manifest()}});
+  release(peer);
+  const auto file = checkpoints_.find(manifest->checkpoint);
+  if (!file) return;
+  sending_[peer] = file;
+  peers_.send_to(peer, HistoryMessage{AboutCheckpoint{file->manifest()}});
 }
 
 void CheckpointSource::vouch(PeerId peer, Height min_height) {
@@ -58,26 +60,29 @@ void CheckpointSource::vouch(PeerId peer, Height min_height) {
 }
 
 void CheckpointSource::send_piece(PeerId peer, const FetchPiece& fetch) {
-  if (!sending_ || sending_->name() != fetch.checkpoint || std::exchange(is_reading_, true)) return;
+  const auto sent = sending_.find(peer);
+  if (sent == sending_.end() || sent->second->name() != fetch.checkpoint) return;
+  if (!reading_for_.insert(peer).second) return;
   process_.runtime.run(
       Queue::bulk_read,
-      [file = sending_, fetch]() -> std::shared_ptr<const PeerMessage> {
+      [file = sent->second, fetch]() -> std::shared_ptr<const PeerMessage> {
         auto bytes = file->read_piece(fetch.index);
         if (!bytes) return nullptr;
         return std::make_shared<const PeerMessage>(
             HistoryMessage{AboutCheckpoint{Piece{fetch.checkpoint, fetch.index, std::move(*bytes)}}});
       },
       [this, peer](const std::shared_ptr<const PeerMessage>& reply) {
-        is_reading_ = false;
+        reading_for_.erase(peer);
         if (reply && vaults_.contains(peer)) peers_.send_to(peer, *reply);
       });
 }
 
 // Closing a large file that has been removed takes long.
-void CheckpointSource::release() {
-  if (sending_)
-    process_.runtime.submit(
-        Queue::bulk_read, [file = std::exchange(sending_, nullptr)]() mutable { file.reset(); }, [] {});
+void CheckpointSource::release(PeerId peer) {
+  auto sent = sending_.extract(peer);
+  if (!sent) return;
+  process_.runtime.submit(
+      Queue::bulk_read, [file = std::move(sent.mapped())]() mutable { file.reset(); }, [] {});
 }
 
 }  // namespace keelhold

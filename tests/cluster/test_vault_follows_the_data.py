@@ -1,17 +1,14 @@
-"""On a real deployment each vault host has a store of its own, and a warden waits five minutes for one that is away."""
+"""On a real deployment each vault host has a store of its own, and each store has a vault."""
 
 import random
 
-import pytest
-
-from harness import PATIENCE_S, Cluster, keelhold, wait_until
+from harness import Cluster, keelhold, wait_until
 from harness.machines import Machines, People, admin, join, wait_until_whole
 from harness.stores import STORE_ALARMS, alarmed
 from harness.trace import mixed_rows
 
 
-@pytest.mark.soak
-def test_history_is_served_again_when_the_stores_hosts_come_back_late(scratch, request):
+def test_history_is_served_while_any_store_of_each_seat_is_up(scratch, request):
     cluster = Cluster(scratch)
     request.addfinalizer(cluster.destroy)
     people, machines = People(scratch, cluster.shape, cluster.dir), Machines(scratch / "machines", request)
@@ -31,14 +28,18 @@ def test_history_is_served_again_when_the_stores_hosts_come_back_late(scratch, r
         load.finish()
 
     pay()
-    late = [part for part in machines.parts if part.endswith("vault0")]
-    for part in late:
-        machines.running[part].kill()
-    wait_until("every vault has moved to an empty store", lambda: alarmed(cluster, "history_lost") == {0, 1, 2, 3},
-               300 + PATIENCE_S, interval_s=2)
-    pay()
-    for part in late:
-        machines.running[part] = machines.run(machines.dir(part), part)
-    wait_until_whole(cluster)
+    for host in "vault0", "vault1":
+        wait_until("every store has everything", lambda: not alarmed(cluster, *STORE_ALARMS) and all(
+            [one["stored"] == one["sealed"] for one in seat["vaults"] if one.get("serving")] == [True, True] for seat in cluster.seats()))
+        late = [part for part in machines.parts if part.endswith(host)]
+        for part in late:
+            machines.running[part].kill()
+        wait_until("each seat misses a store", lambda: alarmed(cluster, "store_failing") == {0, 1, 2, 3})
+        pay()
+        cluster.run("audit")
+        assert not alarmed(cluster, "history_lost", "vault_down")
+        for part in late:
+            machines.running[part] = machines.run(machines.dir(part), part)
+        wait_until_whole(cluster)
     wait_until("the alarms have ended", lambda: not alarmed(cluster, *STORE_ALARMS))
     cluster.verify()

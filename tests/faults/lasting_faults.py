@@ -65,7 +65,7 @@ class LastingFaults:
     # ---- Outages. Each hits every seat.
 
     def vaults_away(self, _):
-        """The hosts on which vaults run, so that the wardens move each to an empty store."""
+        """The hosts on which vaults run."""
         return self.outlast(lambda: self.take_down(self.hosts(self.seats, "vault host")))
 
     def hosts_away(self, _):

@@ -76,10 +76,12 @@ TEST_F(LostVaultHosts, WithoutASharedStoreTheWindowIsUnboundedUntilTheNextHostsI
   plan.shares_stores = false;
   begin_with_segments(plan, 50);
   const auto is_bounded = [&] { return machines(0).warden()->window_of_vulnerability().length.has_value(); };
-  const MemoryFiles* first = &store(0);
-  vault(0).host->cut_power();
+  const HostId first = machines(0).settings().first_vault_host();
+  for (const int host : {0, 1}) machines(0).hosts()[first + host]->cut_power();
+  machines(0).store_of(first + 1).wipe();
   set_full(0, true);
-  ASSERT_TRUE(eventually([&] { return &store(0) != first; }, 6min));
+  machines(0).hosts()[first + 1]->boot();
+  ASSERT_TRUE(eventually([&] { return has_alarm(0, "store_incomplete") && has_alarm(0, "store_failing"); }, 1min));
   EXPECT_FALSE(eventually([&] { return is_bounded() || status(0).history_complete; }, period));
   set_full(0, false);
   ASSERT_TRUE(eventually(is_bounded, 10s));

@@ -1,6 +1,7 @@
 // As on a real deployment, each vault host has a store of its own.
 
 #include "scenario/stores.hpp"
+#include "sim/seat_stores.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -9,10 +10,11 @@ class SeparateStores : public StoreScenario {
  protected:
   static constexpr std::array<Seat, 4> seats{0, 1, 2, 3};
 
-  void begin_on_first_hosts() {
+  void begin_with_two_stores() {
     Plan plan = calm_plan({.vault_hosts = 2, .opening = opening}, 16min);
     plan.shares_stores = false;
     begin_with_segments(plan, 20);
+    ASSERT_TRUE(all_is_served_within(10s));
   }
 
   HostId vault_host(int index) { return machines(0).settings().first_vault_host() + index; }
@@ -42,16 +44,21 @@ class SeparateStores : public StoreScenario {
     return all_come_to(
         [&](Seat seat) {
           const WardenStatus now = status(seat);
-          return now.history_complete && !has_alarm(seat, "history_lost") && vaults(seat).size() == 1 &&
-                 is_whole(stage().cluster(), vault(seat).written(), world().sealed());
+          return now.history_complete && !has_alarm(seat, "history_lost") && vaults(seat).size() == 2 &&
+                 std::ranges::all_of(stores_of(machines(seat)), [&](const MemoryFiles* files) {
+                   return is_whole(stage().cluster(), *files, world().sealed());
+                 });
         },
         limit);
   }
 };
 
 TEST_F(SeparateStores, VaultsReturnToTheFullStoresAfterALongOutage) {
-  begin_on_first_hosts();
+  begin_with_two_stores();
+  keep_down(1, true);
+  for (const Seat seat : seats) machines(seat).store_of(vault_host(1)).wipe();
   keep_down(0, true);
+  keep_down(1, false);
   ASSERT_TRUE(all_come_to([&](Seat seat) { return has_alarm(seat, "history_lost"); }, 6min));
   const SegmentNumber sealed = world().sealed();
   seal_for_good(10);
@@ -62,16 +69,45 @@ TEST_F(SeparateStores, VaultsReturnToTheFullStoresAfterALongOutage) {
 }
 
 TEST_F(SeparateStores, TwoStoresThatEachLackAPartAreMerged) {
-  begin_on_first_hosts();
-  for (const Seat seat : seats)
-    machines(seat).store_of(vault_host(1)).copy_from(machines(seat).store_of(vault_host(0)));
+  begin_with_two_stores();
+  keep_down(1, true);
   seal_for_good(20);
   keep_down(0, true);
+  keep_down(1, false);
   ASSERT_TRUE(all_come_to([&](Seat seat) { return has_alarm(seat, "history_lost"); }, 6min));
   seal_for_good(20);
   keep_down(0, false);
   EXPECT_TRUE(all_is_served_within(60s));
   EXPECT_TRUE(settles());
+}
+
+TEST_F(SeparateStores, ASeatDeniesASegmentOnlyIfAllItsStoresDo) {
+  begin_with_two_stores();
+  bool is_unreadable = true;
+  for (const Seat seat : seats) {
+    MemoryFiles& first = machines(seat).store_of(vault_host(0));
+    ASSERT_TRUE(first.remove(fakes::segment_file(first, 7).value()));
+    MemoryFiles& second = machines(seat).store_of(vault_host(1));
+    if (seat == 0) ASSERT_TRUE(second.remove(fakes::segment_file(second, 7).value()));
+    if (seat != 0) second.set_unreadable([&] { return is_unreadable; });
+  }
+  const auto is_lost = [&] {
+    return std::ranges::any_of(seats, [&](Seat seat) { return has_alarm(seat, "history_lost"); });
+  };
+  EXPECT_FALSE(eventually(is_lost, 30s));
+  is_unreadable = false;
+  EXPECT_TRUE(all_is_served_within(60s));
+  for (const Seat seat : seats) machines(seat).store_of(vault_host(1)).set_unreadable({});
+}
+
+TEST_F(SeparateStores, TwoStoresOfASeatMakeNoSegmentSafeTwice) {
+  begin_with_two_stores();
+  const SegmentNumber sealed = world().sealed();
+  for (const Seat seat : {2, 3}) set_full(seat, true);
+  seal(5);
+  EXPECT_FALSE(eventually([&] { return report(0).archive.safe_below > sealed; }, 10s));
+  set_full(2, false);
+  EXPECT_TRUE(eventually([&] { return report(0).archive.safe_below >= sealed + 5; }, 30s));
 }
 
 TEST_F(SeparateStores, AFileThatVanishesUnderARunningVaultIsMissedWithinSeconds) {
@@ -101,7 +137,7 @@ TEST_F(SeparateStores, AKnownLossIsStillKnownAfterAPowerCut) {
 }
 
 TEST_F(SeparateStores, AVaultThatHearsOfNoSegmentRaisesAnAlarm) {
-  begin_on_first_hosts();
+  begin_with_two_stores();
   drop([](Seat /*from*/, Seat to, const PeerMessage& message) {
     return to == 1 && std::holds_alternative<HistoryMessage>(message);
   });

@@ -3,6 +3,7 @@
 #include "audit/any_entry.hpp"
 #include "audit/slices.hpp"
 #include "fakes/fake_store.hpp"
+#include "sim/seat_stores.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -122,7 +123,8 @@ void SegmentWatch::check() {
   for (const auto& seat : world_.seats) {
     Time& last_faulty = last_faulty_[seat->seat()];
     if (world_.is_harmed_since(seat->seat(), last_check)) last_faulty = world_.stage.now();
-    const std::set<SegmentNumber> stored = fakes::synced_segments(seat->store());
+    std::set<SegmentNumber> stored;
+    for (const MemoryFiles* store : stores_of(*seat)) stored.merge(fakes::synced_segments(*store));
     for (std::size_t number = 0; number < seats_with.size(); ++number) {
       if (last_faulty >= safe_since_[number] || stored.contains(number)) ++seats_with[number];
     }

@@ -1,5 +1,7 @@
 #include "sim/nemesis.hpp"
 
+#include "sim/seat_stores.hpp"
+
 namespace keelhold::sim {
 namespace {
 
@@ -56,7 +58,7 @@ void Nemesis::calm() {
       host->witness().files.repair();
     }
     seat->warden_disk().repair();
-    seat->store().repair();
+    for (MemoryFiles* store : stores_of(*seat)) store->repair();
     seat->boot();
   }
   for (const auto& member : world_.members) member->boot();

@@ -2,6 +2,7 @@
 
 #include "fakes/fake_store.hpp"
 #include "sim/audit.hpp"
+#include "sim/seat_stores.hpp"
 
 namespace keelhold::sim {
 
@@ -43,7 +44,7 @@ void SegmentFaults::flip_bits() {
   };
   for (const auto& seat : world_.seats) {
     if (!random_.percent(percent)) continue;
-    flip_in(seat->store(), seat->seat());
+    for (MemoryFiles* store : stores_of(*seat)) flip_in(*store, seat->seat());
     for (const Room& room : seat->rooms()) flip_in(room.disk().files, seat->seat());
     if (const auto index = fakes::newest_file(seat->store(), ObjectKind::index, shape.over(number, 1));
         index && random_.percent(20)) {
@@ -59,8 +60,10 @@ void SegmentFaults::fail_reads() {
   stage_.note("{}% of the stores' reads fail for a while", percent);
   stage_.count("spells of unreadable stores");
   for (const auto& seat : world_.seats) {
-    seat->store().set_unreadable(
-        [this, percent, until] { return storming_ && stage_.now() < until && random_.percent(percent); });
+    for (MemoryFiles* store : stores_of(*seat)) {
+      store->set_unreadable(
+          [this, percent, until] { return storming_ && stage_.now() < until && random_.percent(percent); });
+    }
   }
 }
 
@@ -98,7 +101,7 @@ void SegmentFaults::lose_store() {
   stage_.note("the store of seat {} is lost", seat);
   stage_.count("stores lost");
   world_.note_spoiled_store(seat);
-  world_.seats[seat]->store().wipe();
+  for (MemoryFiles* store : stores_of(*world_.seats[seat])) store->wipe();
 }
 
 // It offers its checker false objects, and tells its warden that all is well.
@@ -162,7 +165,9 @@ bool SegmentFaults::has_healed() const {
   };
   return std::ranges::all_of(world_.seats, [&](const auto& seat) {
     return std::ranges::none_of(vault_rooms(seat->seat()), has_alarm) &&
-           is_whole(stage_.cluster(), seat->store(), sealed_at_calm_);
+           std::ranges::all_of(stores_of(*seat), [&](const MemoryFiles* store) {
+             return is_whole(stage_.cluster(), *store, sealed_at_calm_);
+           });
   });
 }
 

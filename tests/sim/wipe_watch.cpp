@@ -4,6 +4,7 @@
 #include "storage/checkpoint_file.hpp"
 #include "storage/log_format.hpp"
 #include "storage/numbered_files.hpp"
+#include "sim/seat_stores.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -98,15 +99,18 @@ void WipeWatch::check_segments(const Lease& last, const MemoryFiles& wiped) {
   for (const std::string& name : wiped.names()) {
     const auto object = object_in_file(name);
     if (!object || TreeShape(stage.cluster()).end_segment(object->id.node) > sealed) continue;
-    const SeatMachines& own = *world_.seats[terms.seat];
+    SeatMachines& own = *world_.seats[terms.seat];
     const auto has_it = [&](const MemoryFiles& files) {
       return &files != &wiped && files.peek_synced(name) != nullptr;
     };
-    if (has_it(own.store()) ||
+    const auto stores_it = [&](SeatMachines& seat) {
+      return std::ranges::any_of(stores_of(seat), [&](const MemoryFiles* store) { return has_it(*store); });
+    };
+    if (stores_it(own) ||
         std::ranges::any_of(own.rooms(), [&](const auto& room) { return has_it(room.disk().files); }))
       continue;
     const auto holders = std::ranges::count_if(world_.seats, [&](const auto& seat) {
-      return has_it(seat->store()) || world_.is_harmed_since(seat->seat(), start_of_time);
+      return stores_it(*seat) || world_.is_harmed_since(seat->seat(), start_of_time);
     });
     if (std::cmp_greater_equal(holders, stage.cluster().quorum())) continue;
     stage.fail("{} was wiped with its seat's last copy of {}, which only {} seats' stores had", name_of(last),

@@ -2,6 +2,7 @@
 
 #include "sim/audit.hpp"
 #include "sim/describe.hpp"
+#include "sim/seat_stores.hpp"
 
 namespace keelhold::sim {
 
@@ -66,7 +67,10 @@ void World::note_spoiled_store(Seat seat) {
 
 void World::watch_store(Seat seat) {
   stage.scheduler.after(1s, [this, seat] {
-    if (!is_whole(stage.cluster(), seats[seat]->store(), spoiled_stores_.at(seat))) return watch_store(seat);
+    const auto is_healed = [&](const MemoryFiles* store) {
+      return is_whole(stage.cluster(), *store, spoiled_stores_.at(seat));
+    };
+    if (std::ranges::none_of(stores_of(*seats[seat]), is_healed)) return watch_store(seat);
     spoiled_stores_.erase(seat);
     faulty_until_[seat] = std::max(faulty_until_[seat], stage.now());
     stage.count("stores made whole");

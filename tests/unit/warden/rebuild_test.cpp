@@ -89,11 +89,11 @@ void at_every_step(const std::function<void(SeatRig&, u64 step, bool& struck)>& 
     EXPECT_TRUE(settles(rig, 10s));
     rig.run_for(1s);
     EXPECT_EQ(rig.warden->status().incumbent.incarnation, rig.seated);
-    // In its turn, or because it died with its host.
+    // Each store's first, in its turn or because it died with its host.
     const auto is_vault_replaced = [&] {
       const WardenStatus status = rig.warden->status();
-      return status.history_complete && status.vaults.at(0).incarnation > first &&
-             rig.disks_in_use(Role::vault) == 1;
+      return status.history_complete && status.vaults.size() == 2 && status.vaults[0].incarnation > first + 1 &&
+             status.vaults[0].place.host != status.vaults[1].place.host && rig.disks_in_use(Role::vault) == 2;
     };
     EXPECT_TRUE(rig.run_until(is_vault_replaced, 5s));
   }

@@ -7,8 +7,12 @@ namespace {
 
 class VaultKeeping : public testing::Test {
  protected:
+  // With one store, which two hosts share or one has alone. VaultStores has several.
   void begin(bool shares_store = false) {
-    seat = std::make_unique<SeatRig>([&](WardenSettings& settings) { settings.shared_store = shares_store; });
+    seat = std::make_unique<SeatRig>([&](WardenSettings& settings) {
+      settings.shared_store = shares_store;
+      if (!shares_store) settings.hosts.pop_back();
+    });
     seat->sealed = 5;
     seat->run_for(1s);
     ASSERT_TRUE(seat->warden->status().history_complete);
@@ -57,7 +61,7 @@ TEST_F(VaultKeeping, ItChangesHostsOnlyIfTheyShareAStore) {
   }
 }
 
-TEST_F(VaultKeeping, ItStaysWithItsStoreThroughACrashAndARebootButLeavesADeadHost) {
+TEST_F(VaultKeeping, ItStaysWithItsStoreThroughACrashAndAReboot) {
   begin();
   RigHost& home = host();
   home.kill(vault().place.bay);
@@ -70,29 +74,6 @@ TEST_F(VaultKeeping, ItStaysWithItsStoreThroughACrashAndARebootButLeavesADeadHos
   seat->run_for(2s);
   EXPECT_EQ(&host(), &home);
   EXPECT_FALSE(seat->has_alarm("vault_down"));
-  home.power_off();
-  seat->run_for(6min);
-  EXPECT_NE(&host(), &home);
-  EXPECT_FALSE(seat->has_alarm("vault_down"));
-}
-
-TEST_F(VaultKeeping, TheWindowIsUnboundedWhileItRefillsAnotherHostsStore) {
-  begin();
-  const auto is_bounded = [&] { return seat->warden->window_of_vulnerability().length.has_value(); };
-  const auto lack = [](Incarnation /*own*/, VaultReport& report) { report.missing = 3; };
-  host().power_off();
-  seat->tamper_vault = lack;
-  seat->run_for(6min);
-  EXPECT_FALSE(seat->run_until(is_bounded, 1min));
-  seat->kill_warden();
-  seat->start_warden();
-  EXPECT_FALSE(seat->run_until(is_bounded, 1min));
-  seat->tamper_vault = nullptr;
-  ASSERT_TRUE(seat->run_until(is_bounded, 1s));
-  EXPECT_FALSE(seat->run_until(std::not_fn(is_bounded), 1min));
-  // That vault lied, as its successor shows.
-  seat->tamper_vault = lack;
-  EXPECT_TRUE(seat->run_until(std::not_fn(is_bounded), 1s));
 }
 
 TEST_F(VaultKeeping, ALongCensusIsHandedOnAndBeginsAnewAfterACrash) {
