@@ -2,6 +2,7 @@
 
 #include "audit/any_entry.hpp"
 #include "sim/forged_history.hpp"
+#include "sim/seat_stores.hpp"
 #include "storage/log_format.hpp"
 #include "storage/numbered_files.hpp"
 
@@ -165,7 +166,8 @@ DiskCopies copy_disks(const World& world, Random& random) {
       if (room.host->role() == Role::replica)
         add(room.disk().last_lease->terms, room.disk().spoiled, room.disk().files);
     }
-    add({.seat = seat->seat(), .role = Role::vault}, world.is_store_spoiled(seat->seat()), seat->store());
+    for (const MemoryFiles* store : stores_of(*seat))
+      add({.seat = seat->seat(), .role = Role::vault}, world.is_store_spoiled(seat->seat()), *store);
   }
   return copies;
 }

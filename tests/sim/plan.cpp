@@ -95,7 +95,6 @@ Plan draw_plan(u64 seed, Sizes sizes) {
   // Replicas are then often full. The first seeds keep their payments flowing through the stores' faults.
   if (seed > 300 && plan.has_segment_faults && Random(seed ^ 0xf011).percent(50))
     plan.wardens.unsafe_history_bytes = 4096;
-  // A vault waits five minutes for a host that is lost, which is longer than a run. See LostVaultHosts.
   plan.shares_stores = plan.outages || !Random(seed ^ 0x5704e).percent(30);
   return plan;
 }

@@ -11,6 +11,7 @@
 #include "sim/recovery_drills.hpp"
 #include "sim/renewal.hpp"
 #include "sim/restores.hpp"
+#include "sim/seat_stores.hpp"
 #include "sim/segment_faults.hpp"
 #include "sim/siege_watch.hpp"
 #include "sim/slow_syncs.hpp"
@@ -161,7 +162,9 @@ void audit(World& world, const Operators& operators, const RecoveryDrills& drill
   if (const auto checked = drills.check(*journal); !checked) return stage.fail("{}", checked.error().message);
   expect(world, "a store lacks a sealed segment", history_limit, [&] {
     return std::ranges::all_of(world.seats, [&](const auto& seat) {
-      return holds_history(stage.cluster(), seat->store(), *journal);
+      return std::ranges::all_of(stores_of(*seat), [&](MemoryFiles* store) {
+        return holds_history(stage.cluster(), *store, *journal);
+      });
     });
   });
   for (const Entry& entry : *journal) {
