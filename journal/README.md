@@ -57,6 +57,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Where the time goes at full size](where-the-time-goes.md)
 
 ## History
+- [A vault on every store](a-vault-on-every-store.md)
 - [Checkpoints in stores](checkpoints-in-stores.md)
 - [How a vault shard fills itself](copying-history.md) (superseded)
 - [Finding an id among 35,000 segments](finding-old-verdicts.md) (superseded)
