@@ -5,6 +5,7 @@
 
 #include "net/carrier.hpp"
 #include "net/handshaker.hpp"
+#include "net/repeat_callers.hpp"
 #include "net/sockets.hpp"
 #include "protocol/limits.hpp"
 
@@ -28,7 +29,10 @@ constexpr CarrierRules caller_rules{
 constexpr std::size_t kernel_buffer_bytes = 128 * kib;
 
 // For files, peers, and handshakes under way.
-constexpr std::size_t reserved_descriptors = 3000;
+constexpr std::size_t reserved_descriptors = 3500;
+
+// A caller that leaves sooner than this has wasted its handshake.
+constexpr Duration short_stay = 10s;
 
 // A full door looks each key up again within 10 s.
 constexpr Duration review_beat = 250ms;
@@ -41,6 +45,8 @@ struct DoorServer::State {
 
   struct Caller {
     PublicKey key{};
+    IpAddress ip;
+    Time came;
     std::optional<u32> member;
     bool answered = false;
   };
@@ -80,7 +86,7 @@ struct DoorServer::State {
     if (!make_room_for(key, member)) return;
     if (member) listener->reserve_room_for(session.peer_address.ip);
     const CallerId caller = next_caller++;
-    callers[caller] = {key};
+    callers[caller] = {key, session.peer_address.ip, loop.now()};
     set_member(callers[caller], member);
     // A gateway that is held back keeps its connection, whatever the kernel holds for it. But it needs only
     // one.
@@ -150,6 +156,7 @@ struct DoorServer::State {
   bool forget(CallerId caller) {
     const auto gone = callers.find(caller);
     if (gone == callers.end()) return false;
+    if (const Time now = loop.now(); now < gone->second.came + short_stay) repeats->on_left(gone->second.ip, now);
     by_key.erase({gone->second.key, caller});
     set_member(gone->second, std::nullopt);
     callers.erase(gone);
@@ -179,6 +186,7 @@ struct DoorServer::State {
   Timer review_timer{loop, [this] { review_some_callers(); }};
 
   std::vector<std::unique_ptr<CallerCarrier>> carriers;
+  std::shared_ptr<RepeatCallers> repeats = std::make_shared<RepeatCallers>();
   Handshaker handshaker;
   std::unique_ptr<Listener> listener;
 
@@ -193,7 +201,7 @@ Expected<std::unique_ptr<DoorServer>> DoorServer::open(LogicLoop& loop, const Ad
                                                        const SigningKey& key, DoorLimits limits) {
   auto state = std::make_unique<State>(loop, limits);
   auto listener = Listener::open(loop, state->handshaker, address, Credentials{key, {}, limits.accepts},
-                                 [door = state.get()](Session session) { door->admit(std::move(session)); });
+                                 [door = state.get()](Session session) { door->admit(std::move(session)); }, state->repeats);
   KEELHOLD_TRY(listener);
   state->listener = std::move(*listener);
   state->listener->log_failures_to(loop);

@@ -107,15 +107,30 @@ class HandshakeThread::Attempt {
 // A connection first waits, which costs only its descriptor. Once it has sent something it is given a
 // handshake, each source in turn. Both stages are bounded, and make room at the cost of the source that holds
 // the most, so a flood displaces only itself. Known sources have stages of their own.
+//
+// Repeats may come faster than their thread serves them, and a dialler gives up after five seconds. So of
+// those, each source's newest goes first.
 class HandshakeThread::Acceptor {
  public:
-  Acceptor(HandshakeThread& owner, Listening listening, OnDone on_done)
+  Acceptor(HandshakeThread& owner, Id id, Listening listening, OnDone on_done)
       : owner_(owner),
+        id_(id),
         listening_(std::move(listening)),
         on_done_(std::move(on_done)),
-        watch_(loop(), listening_.socket->get(), [this] { accept_some(); }),
-        retry_(loop(), [this] { watch_.set_reading(true); }),
-        next_start_(loop(), [this] { start_some(); }) {}
+        retry_(loop(), [this] { watch_->set_reading(true); }),
+        next_start_(loop(), [this] { start_some(); }) {
+    if (!takes_repeats()) watch_.emplace(loop(), listening_.socket->get(), [this] { accept_some(); });
+  }
+
+  void add(Descriptor socket, const Address& peer) {
+    Stages& stages = listening_.known->contains(peer.ip) ? known_ : strangers_;
+    if (stages.waiting.size() >= listening_.places) displace(stages.waiting.oldest_of_heaviest());
+    const u64 id = ++last_arrival_;
+    Arrival& arrival = *(arrivals_[id] = std::make_unique<Arrival>(stages, peer, std::move(socket)));
+    stages.waiting.insert(peer.ip, id);
+    arrival.silence.emplace(loop(), arrival.socket.get(), [this, id] { on_first_bytes(id); });
+    arrival.deadline.emplace(loop(), [this, id] { turn_away(id); }).set(loop().now() + owner_.time_limit_);
+  }
 
  private:
   // Accepting is much cheaper than a handshake and must keep up, or the kernel drops honest callers too.
@@ -143,6 +158,7 @@ class HandshakeThread::Acceptor {
   };
 
   EventLoop& loop() { return owner_.thread_.loop(); }
+  bool takes_repeats() const { return listening_.socket == nullptr; }
 
   void accept_some() {
     for (std::size_t count = 0; count < accepts_per_turn; ++count) {
@@ -150,19 +166,17 @@ class HandshakeThread::Acceptor {
       auto socket = accept_from(*listening_.socket, peer);
       if (!socket) return pause();
       if (!*socket) return;
-      Stages& stages = listening_.known->contains(peer.ip) ? known_ : strangers_;
-      if (stages.waiting.size() >= listening_.places) displace(stages.waiting.oldest_of_heaviest());
-      const u64 id = ++last_arrival_;
-      Arrival& arrival = *(arrivals_[id] = std::make_unique<Arrival>(stages, peer, std::move(**socket)));
-      stages.waiting.insert(peer.ip, id);
-      arrival.silence.emplace(loop(), arrival.socket.get(), [this, id] { on_first_bytes(id); });
-      arrival.deadline.emplace(loop(), [this, id] { remove(id); }).set(loop().now() + owner_.time_limit_);
+      if (listening_.repeats && listening_.repeats->is_excess(peer.ip, loop().now())) {
+        listening_.for_repeats->take_over(id_, std::move(**socket), peer);
+      } else {
+        add(std::move(**socket), peer);
+      }
     }
   }
 
   void on_first_bytes(u64 id) {
     Arrival& arrival = *arrivals_.at(id);
-    if (has_hung_up(arrival.socket)) return remove(id);
+    if (has_hung_up(arrival.socket)) return turn_away(id);
     arrival.silence.reset();
     arrival.stages.ready.insert(arrival.peer.ip, id);
     next_start_.set(loop().now());
@@ -179,13 +193,14 @@ class HandshakeThread::Acceptor {
         if (loop().now() < has_had_its_time) return has_had_its_time;
         displace(victim);
       }
-      start(stages.ready.next_in_turn());
+      start(stages.ready.next_in_turn(takes_repeats() ? SourceQueue::Age::newest : SourceQueue::Age::oldest));
     }
     return stages.ready.empty() ? never : loop().now();
   }
 
   void start(u64 id) {
     Arrival& arrival = *arrivals_.at(id);
+    if (has_hung_up(arrival.socket)) return turn_away(id);
     arrival.stages.waiting.erase(arrival.peer.ip, id);
     arrival.stages.ready.erase(arrival.peer.ip, id);
     arrival.stages.proving.insert(arrival.peer.ip, id);
@@ -203,6 +218,12 @@ class HandshakeThread::Acceptor {
 
   void displace(u64 id) {
     note_displaced_connection(arrivals_.at(id)->peer.ip, loop().now());
+    turn_away(id);
+  }
+
+  // A repeat that has not been served is still one when it calls again.
+  void turn_away(u64 id) {
+    if (takes_repeats()) listening_.repeats->on_left(arrivals_.at(id)->peer.ip, loop().now());
     remove(id);
   }
 
@@ -214,14 +235,15 @@ class HandshakeThread::Acceptor {
 
   // Out of descriptors, most likely. The socket stays readable, so going on would spin.
   void pause() {
-    watch_.set_reading(false);
+    watch_->set_reading(false);
     retry_.set(loop().now() + pause_after_failure);
   }
 
   HandshakeThread& owner_;
+  Id id_;
   Listening listening_;
   OnDone on_done_;
-  Watch watch_;
+  std::optional<Watch> watch_;
   Timer retry_;
   Timer next_start_;
   Stages known_;
@@ -255,7 +277,7 @@ void HandshakeThread::dial(Id id, Address address, Urgency urgency,
 
 void HandshakeThread::listen(Id id, Listening listening, OnDone on_done) {
   thread_.loop().post([this, id, listening = std::move(listening), on_done = std::move(on_done)] {
-    acceptors_[id] = std::make_unique<Acceptor>(*this, listening, on_done);
+    acceptors_[id] = std::make_unique<Acceptor>(*this, id, listening, on_done);
   });
 }
 
@@ -263,6 +285,16 @@ void HandshakeThread::cancel(Id id) {
   thread_.loop().post([this, id] {
     acceptors_.erase(id);
     end_dial(id);
+  });
+}
+
+// What a starved thread has not yet looked at holds descriptors too.
+void HandshakeThread::take_over(Id id, Descriptor socket, Address peer) {
+  if (handed_over_ >= max_handed_over) return;
+  ++handed_over_;
+  thread_.loop().post([this, id, peer, held = std::make_shared<Descriptor>(std::move(socket))] {
+    --handed_over_;
+    if (const auto found = acceptors_.find(id); found != acceptors_.end()) found->second->add(std::move(*held), peer);
   });
 }
 

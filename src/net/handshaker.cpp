@@ -52,15 +52,16 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
 }  // namespace
 
 struct Handshaker::State {
+  std::shared_ptr<const TlsContext> context;
+  Duration time_limit;
   std::vector<std::unique_ptr<HandshakeThread>> threads;
   std::atomic<HandshakeThread::Id> next_id = 0;
 };
 
 Handshaker::Handshaker(std::size_t threads, Priority priority, Duration time_limit)
-    : state_(std::make_unique<State>()) {
-  const auto context = std::make_shared<const TlsContext>();
+    : state_(std::make_unique<State>(std::make_shared<const TlsContext>(), time_limit)) {
   do {
-    state_->threads.push_back(std::make_unique<HandshakeThread>(context, priority, time_limit));
+    state_->threads.push_back(std::make_unique<HandshakeThread>(state_->context, priority, time_limit));
   } while (state_->threads.size() < threads);
 }
 
@@ -103,7 +104,8 @@ struct Listener::State {
 
 Expected<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, Handshaker& handshaker,
                                                    const Address& address, const Credentials& credentials,
-                                                   std::function<void(Session)> on_session) {
+                                                   std::function<void(Session)> on_session,
+ std::shared_ptr<RepeatCallers> repeats) {
   raise_open_file_limit();
   auto socket = listen_on(address);
   KEELHOLD_TRY(socket);
@@ -118,20 +120,27 @@ Expected<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, Handshaker& 
                     session.error().message);
       });
   const auto next_complaint = std::make_shared<std::atomic<std::chrono::steady_clock::time_point>>();
-  const auto& threads = state->handshaker.threads;
-  const HandshakeThread::Listening listening{state->socket, for_call_to(state->address, credentials),
-                                             state->known, unproved_connections_max / threads.size() + 1};
-  for (const auto& thread : threads) {
-    thread->listen(state->id, listening,
-                   [delivery = state->delivery, next_complaint](Expected<Session> result) {
-                     if (!result) {
-                       const auto now = std::chrono::steady_clock::now();
-                       auto next = next_complaint->load();
-                       if (now < next || !next_complaint->compare_exchange_strong(next, now + 1min)) return;
-                     }
-                     delivery->send(std::move(result));
-                   });
+  const auto on_done = [delivery = state->delivery, next_complaint](Expected<Session> result) {
+    if (!result) {
+      const auto now = std::chrono::steady_clock::now();
+      auto next = next_complaint->load();
+      if (now < next || !next_complaint->compare_exchange_strong(next, now + 1min)) return;
+    }
+    delivery->send(std::move(result));
+  };
+  const Handshaker::State& shared = state->handshaker;
+  HandshakeThread::Listening listening{.credentials = for_call_to(state->address, credentials),
+                                       .known = state->known,
+                                       .places = unproved_connections_max / 2,
+                                       .repeats = std::move(repeats)};
+  if (listening.repeats) {
+    auto thread = std::make_shared<HandshakeThread>(shared.context, Priority::background, shared.time_limit);
+    thread->listen(state->id, listening, on_done);
+    listening.for_repeats = std::move(thread);
   }
+  listening.socket = state->socket;
+  listening.places = unproved_connections_max / shared.threads.size() + 1;
+  for (const auto& thread : shared.threads) thread->listen(state->id, listening, on_done);
   return std::unique_ptr<Listener>(new Listener(std::move(state)));
 }
 

@@ -6,6 +6,8 @@
 
 namespace keelhold {
 
+class RepeatCallers;
+
 // Background threads for handshakes, so that a wave of them delays no established connection. One is enough
 // for a process. Any thread may use it; it must outlive its dials and listeners.
 class Handshaker {
@@ -45,9 +47,11 @@ class Dial {
 class Listener {
  public:
   // Port 0 picks a free one.
+  // With `repeats`, their excess is served by a thread of its own, in the time that other threads leave.
   static Expected<std::unique_ptr<Listener>> open(EventLoop& loop, Handshaker& handshaker,
                                                   const Address& address, const Credentials& credentials,
-                                                  std::function<void(Session)> on_session);
+                                                  std::function<void(Session)> on_session,
+                                                  std::shared_ptr<RepeatCallers> repeats = {});
   // One failed handshake a minute, at most. `log` belongs to the listener's loop.
   void log_failures_to(Runtime& log);
   Listener(const Listener&) = delete;

@@ -59,7 +59,7 @@ u64 SourceQueue::oldest_of_heaviest() const {
   return *network->ids.begin();
 }
 
-u64 SourceQueue::next_in_turn() {
+u64 SourceQueue::next_in_turn(Age age) {
   KEELHOLD_ASSERT(!empty());
   Network* network = &root_;
   while (!network->parts.empty()) {
@@ -68,7 +68,7 @@ u64 SourceQueue::next_in_turn() {
     network->last_served = next->first;
     network = &next->second;
   }
-  return *network->ids.begin();
+  return age == Age::oldest ? *network->ids.begin() : *network->ids.rbegin();
 }
 
 bool SourceQueue::is_outweighed(IpAddress ip) const {

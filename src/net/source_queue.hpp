@@ -24,8 +24,9 @@ class SourceQueue {
 
   // The one to drop: the oldest of the source that holds the most.
   u64 oldest_of_heaviest() const;
-  // The one to serve: the oldest of the next source, round robin.
-  u64 next_in_turn();
+  // The one to serve: the oldest or newest of the next source, round robin.
+  enum class Age : u8 { oldest, newest };
+  u64 next_in_turn(Age age = Age::oldest);
 
   // Another source would still hold no less than `ip`, if one of its places went to `ip`.
   bool is_outweighed(IpAddress ip) const;

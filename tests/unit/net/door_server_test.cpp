@@ -1,6 +1,8 @@
 #include "net/door_server.hpp"
 
 #include <map>
+#include <mutex>
+#include <set>
 
 #include "loop_helpers.hpp"
 #include "net/door_connection.hpp"
@@ -90,6 +92,24 @@ TEST_F(DoorServers, EachOfManyCallersGetsItsOwnReplies) {
   for (const Caller& caller : callers) EXPECT_EQ(caller.echoes, std::vector<u64>{++query});
   callers.clear();
   EXPECT_TRUE(run_until(loop, [&] { return keys.empty(); }));
+}
+
+TEST_F(DoorServers, CallersThatKeepComingBackAreServedByAnotherThread) {
+  const auto mutex = std::make_shared<std::mutex>();
+  const auto threads = std::make_shared<std::set<std::thread::id>>();
+  open({.threads = 1, .accepts = [=](const PublicKey& /*key*/, ByteView /*hello*/) {
+          const std::lock_guard lock(*mutex);
+          threads->insert(std::this_thread::get_id());
+          return true;
+        }});
+  for (int round = 0; round < 6; ++round) {
+    callers.clear();
+    ASSERT_TRUE(run_until(loop, [&] { return keys.empty(); }));
+    for (int count = 0; count < 100; ++count) dial(fresh_key());
+    ASSERT_TRUE(run_until(loop, [&] { return keys.size() == 100; }));
+    EXPECT_TRUE(round > 0 || threads->size() == 1);
+  }
+  EXPECT_EQ(threads->size(), 2U);
 }
 
 TEST_F(DoorServers, ABurstIsHeldBackAndNotLost) {
