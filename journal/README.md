@@ -135,6 +135,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [What one transfer costs in CPU time](cost-of-a-transfer.md)
 - [Executing on a thread of its own](executing-beside-the-votes.md)
 - [Files from another release](files-from-another-release.md)
+- [A door serves repeated handshakes in its spare time](handshakes-at-a-door.md)
 - [Handshakes without certificates](handshakes.md)
 - [Towards 120,000 single transfers a second](highest-rate.md)
 - [A link uses BBR only while it loses packets](lossy-links.md)
