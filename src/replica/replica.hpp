@@ -120,8 +120,8 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
 
   CommitPipeline pipeline_;
   Joining joining_;
-  RollCaller roll_caller_{process_, peers_, log_, witnesses_, pipeline_};
   RollAnswers roll_answers_{process_, peers_, pipeline_};
+  RollCaller roll_caller_{process_, peers_, log_, witnesses_, pipeline_, roll_answers_};
   ProbeServer probes_;
 
   std::vector<Lease> just_lost_;  // peers whose links have gone since the last poll

@@ -3,28 +3,23 @@
 namespace keelhold {
 
 void RollAnswers::on_call(PeerId link, const Lease& from, const CallRoll& call) {
-  Ordering* ordering = pipeline_.epochs().find(call.epoch);
+  const Ordering* ordering = pipeline_.epochs().find(call.epoch);
   if (ordering != nullptr && !ordering->terms().has_member(from)) return;
-  Caller& caller = callers_[from.terms.seat];
-  Question& question = caller.questions[call.epoch.value % caller.questions.size()];
+  auto& questions = callers_[from.terms.seat].questions;
+  Question& question = questions[call.epoch.value % questions.size()];
   const Time now = process_.now();
   // A replica that is long retired must not crowd out its successor.
   if (ordering == nullptr && call.epoch != question.call.epoch && now < question.lapses &&
       (call.epoch < question.call.epoch || pipeline_.epochs().find(question.call.epoch) != nullptr))
     return;
   question = {link, call, now + silence};
-  if (ordering != nullptr) consider_joining(caller, from, call, *ordering);
 }
 
-void RollAnswers::consider_joining(Caller& caller, const Lease& from, const CallRoll& call,
-                                   Ordering& ordering) {
-  const Views& views = ordering.views();
-  if (!ordering.is_voting() || call.wanted != views.view() + 1 || views.has_complained()) return;
-  const std::pair occasion(from.terms.key, call.epoch);
-  if (caller.last_joined == occasion || !caller.views.allows(process_.now())) return;
-  caller.last_joined = occasion;
-  caller.views.spend(process_.now(), cost_of_a_view);
-  ordering.suspect_leader(suspicion::Reason::roll_call);
+bool RollAnswers::is_anyone_gathering(Epoch epoch, Time since) const {
+  return std::ranges::any_of(callers_, [&](const Caller& caller) {
+    const Question& question = caller.questions[epoch.value % caller.questions.size()];
+    return question.call.epoch == epoch && question.call.wanted == View{} && question.lapses > since + silence;
+  });
 }
 
 Time RollAnswers::poll(Memory memory) {

@@ -7,8 +7,8 @@ namespace keelhold {
 
 // Answers the other members' roll calls: when asked, and from each later view, once that is saved.
 //
-// A caller needs a change of view, which one complaint does not bring. So a voter joins it, once for each
-// process and epoch, and seldom for any seat, or a hostile one could depose leaders at will.
+// No call makes this replica wish for another view, since anybody can claim to have restarted. If the cluster
+// needs the caller's vote, the view changes by timeout. If not, the caller's warden rebuilds its seat.
 class RollAnswers {
  public:
   // All of these outlive it.
@@ -19,9 +19,11 @@ class RollAnswers {
   // `memory` is this replica's own.
   Time poll(Memory memory);
 
+  // A member that has called since then had too few answers to know which view it needs.
+  bool is_anyone_gathering(Epoch epoch, Time since) const;
+
  private:
   static constexpr Duration cost_of_an_answer = beat / 4;
-  static constexpr Duration cost_of_a_view = 60s;
 
   struct Question {
     PeerId link = 0;
@@ -33,11 +35,8 @@ class RollAnswers {
   struct Caller {
     std::array<Question, 2> questions;  // in even and in odd epochs, since two may be open
     Allowance answers{silence};
-    Allowance views{2 * cost_of_a_view};
-    std::pair<PublicKey, Epoch> last_joined;
   };
 
-  void consider_joining(Caller& caller, const Lease& from, const CallRoll& call, Ordering& ordering);
   Time answer(Caller& caller, Question& question, Memory memory);
 
   const Process& process_;

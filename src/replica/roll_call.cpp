@@ -152,6 +152,10 @@ RollCallReport RollCall::report(View view, const BlockChain& executed, const std
   }
   // They serve without this replica.
   if (sure >= process_.cluster.quorum()) return {.waited = report.waited};
+  // It lacks only a change of view, and those that are present would bring one about if they needed its vote.
+  const bool has_quorum = process_.cluster.seats() - report.absent.size() >= process_.cluster.quorum();
+  if (has_quorum && sure >= process_.cluster.blocking_set() && view < earliest_view())
+    return {.waited = report.waited};
   // Nobody need change view until enough have answered.
   if (!earliest_view())
     std::erase_if(report.absent, [&](Seat seat) { return others_.at(seat).heard_at >= now - absent_after; });

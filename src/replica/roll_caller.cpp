@@ -1,15 +1,22 @@
 #include "replica/roll_caller.hpp"
 
 namespace keelhold {
+namespace {
+
+// For other callers' first answers. It is bounded because a hostile seat can claim to lack them.
+constexpr Duration max_wait_for_callers = 2s;
+
+}  // namespace
 
 RollCaller::RollCaller(const Process& process, const ReplicaPeers& peers, const Log& log,
-                       Witnesses& witnesses, CommitPipeline& pipeline)
+                       Witnesses& witnesses, CommitPipeline& pipeline, const RollAnswers& answers)
     : process_(process),
       peers_(peers),
       log_(log),
       witnesses_(witnesses),
       pipeline_(pipeline),
-      epochs_(pipeline.epochs()) {
+      epochs_(pipeline.epochs()),
+      answers_(answers) {
   epochs_.doubt_all();
 }
 
@@ -81,10 +88,15 @@ Time RollCaller::ask(Call& call, Ordering& ordering) {
     call.ask_at = now + beat;
     peers_.send_where([&](const Lease& lease) { return ordering.terms().has_member(lease); }, question);
   }
-  // Those that call at the same time get their first answers meanwhile, so that one change of view serves
-  // all.
-  if (question.wanted == View{}) call.complain_at = now + 3 * beat;
+  if (question.wanted == View{}) {
+    call.gathered_at = now;
+    call.complain_at = now + 3 * beat;
+  }
   if (views.view() >= question.wanted || views.has_complained()) return call.ask_at;
+  // One change of view must serve all that call at the same time, since a few that are left over get none.
+  if (now < call.gathered_at + max_wait_for_callers &&
+      answers_.is_anyone_gathering(question.epoch, now - max_wait_for_callers))
+    return call.ask_at;
   // One view a beat, since a liar may have named one that is never reached.
   if (now >= call.complain_at) {
     call.complain_at = now + beat;

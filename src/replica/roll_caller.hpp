@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replica/commit_pipeline.hpp"
+#include "replica/roll_answers.hpp"
 #include "replica/roll_call.hpp"
 
 namespace keelhold {
@@ -16,7 +17,7 @@ class RollCaller {
  public:
   // All of these outlive it.
   RollCaller(const Process& process, const ReplicaPeers& peers, const Log& log, Witnesses& witnesses,
-             CommitPipeline& pipeline);
+             CommitPipeline& pipeline, const RollAnswers& answers);
 
   void on_answer(const Lease& from, const RollAnswer& answer);
   // After every block.
@@ -37,6 +38,7 @@ class RollCaller {
     RollCall roll;
     CallRoll asked;
     Time ask_at;
+    Time gathered_at;  // the first answers
     Time complain_at;
     std::optional<Passed> passed;
   };
@@ -52,6 +54,7 @@ class RollCaller {
   Witnesses& witnesses_;
   const CommitPipeline& pipeline_;
   Epochs& epochs_;
+  const RollAnswers& answers_;
   std::map<Epoch, Call> calls_;
   bool is_abreast_ = false;         // no former process can have reached a later epoch than this one has
   std::optional<LogMark> sure_at_;  // the log's mark

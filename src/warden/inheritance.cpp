@@ -8,6 +8,12 @@ constexpr Duration make_room_delay = 5s;
 // For the other seats to seat a new replica by themselves, which leaves the seat whole sooner.
 constexpr Duration resume_delay = 10s;
 
+// A caller of the roll that awaits no seat would vote in the next view, with nothing from any other disk.
+bool could_vote(const ReplicaReport& report) {
+  const std::optional<RollCallReport>& call = report.disk.roll_call.value;
+  return report.phase == ReplicaPhase::voting || (call && !call->names_a_seat() && call->waited > make_room_delay);
+}
+
 }  // namespace
 
 void Inheritance::decide(const ReplicaKeeper& replicas, const VaultKeeper& vault) {
@@ -77,7 +83,7 @@ void Inheritance::make_room(const VaultKeeper& vault) {
   if (stray == state_.strays.end() || state_.vacancy > state_.seated) return;
   const ReplicaReport* incumbent = incumbents_report();
   // In either case the seat's own disk is none of the strays.
-  if (state_.seated == state_.vacancy || (incumbent != nullptr && incumbent->phase == ReplicaPhase::voting)) {
+  if (state_.seated == state_.vacancy || (incumbent != nullptr && could_vote(*incumbent))) {
     if (!are_predecessors_outlived() || !has_vault_all_of_theirs(vault)) return;
     runtime_.warn("no host is free: wiping the stray disk on {}", settings_.hosts[stray->place.host].name);
     lacks_host_since_.reset();

@@ -1,6 +1,5 @@
 // One hostile replica calls the roll, though it has not restarted. Its warden and all other seats are honest.
 
-#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -51,8 +50,25 @@ TEST_F(FalseRollCalls, WithoutThemTheFirstSeatKeepsTheLead) {
 TEST_F(FalseRollCalls, DoNotBringTheLastSeatTheLeadForGood) {
   rebuild_three_times(true);
   for (Seat seat = 0; seat < 4; ++seat) rebuild_and_pay(seat);
-  const KnownBug known("S1540");
   EXPECT_NE(report(1).leader, hostile);
+}
+
+TEST_F(FalseRollCalls, DeposeNobody) {
+  rebuild_three_times(true);
+  EXPECT_EQ(report(1).leader, 0);
+  EXPECT_EQ(report(1).view_changes, 0U);
+}
+
+// The hostile seat votes, so nothing times out, and it never answers, so the caller cannot see that.
+TEST_F(FalseRollCalls, ATrueCallerIsRebuiltThoughAHostileSeatIgnoresIt) {
+  begin();
+  Process& ignorer = take_over(hostile);
+  ignorer.hooks.from_peer = [](PeerId /*from*/, PeerMessage& message) { return !is<CallRoll>(message); };
+  restart({2});
+  EXPECT_TRUE(eventually([&] { return machines(2).is_voting() || machines(2).awaits_seats(); }, 20s));
+  EXPECT_TRUE(machines(2).is_voting());
+  EXPECT_EQ(report(1).view_changes, 0U);
+  EXPECT_TRUE(settles());
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "protocol/limits.hpp"
 #include "protocol/tags.hpp"
 #include "scenario/attacks.hpp"
+#include "scenario/prompt_word.hpp"
 #include "sim/cheap_signature.hpp"
 
 namespace keelhold::sim {
@@ -121,7 +122,8 @@ TEST_F(HalfForgedRequests, DoNotStallTheLaneOfADoorThatRestarts) {
   ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
   replica(1).hooks.from_caller = takes_no_handover;
   replica(1).runtime().stall_compute(1s);
-  ASSERT_TRUE(eventually([&] { return machines(1).is_voting(); }));
+  ASSERT_EQ(give_the_word_at_once(world()), std::set<Seat>{1});
+  ASSERT_TRUE(machines(1).is_voting());
   heard_by_door = {2};
   stage().run_for(200ms);
   heal();

@@ -89,8 +89,8 @@ TEST_F(Succession, ReplicasThatRestartOrAreRebuiltKnowARankingThatIsNotByNumber)
   order_blocks_through(report(1).executed + 2 * stage().cluster().genesis().checkpoint_blocks);
   hand_over(1);
   ASSERT_EQ(report(2).leader, 0);
-  // Its roll call changes the view.
-  restart({3});
+  // Their roll calls change the view.
+  restart({1, 3});
   ASSERT_TRUE(eventually([&] { return machines(3).is_voting(); }));
   EXPECT_TRUE(settles());
   for (Seat seat = 0; seat < 4; ++seat) EXPECT_EQ(report(seat).leader, 2);

@@ -1,5 +1,6 @@
 #include "consensus/view_change.hpp"
 #include "protocol/limits.hpp"
+#include "scenario/prompt_word.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/mutation.hpp"
 
@@ -395,7 +396,10 @@ TEST_F(ViewChanges, AReplicaThatCrashesBetweenVoteAndSendPreparesNoRival) {
   ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && machines(3).is_voting(); }));
   ASSERT_EQ(report(1).view, first.view);
 
-  leader.node().send(leader.node().peers(), later_rival_of(first, stage(), leader.identity()));
+  // Without batches, so that nothing but its reservation keeps a restarted replica from preparing it.
+  Proposal empty = first;
+  empty.block.tips.clear();
+  leader.node().send(leader.node().peers(), later_rival_of(empty, stage(), leader.identity()));
   // Seat 2 never saw the first, and takes the rival. The watch sees to it that seat 1 does not.
   const Ballot taken = next_from<Prepare>(2).value().ballot;
   EXPECT_EQ(std::pair(taken.view, taken.height), std::pair(first.view, first.block.height));
@@ -459,7 +463,7 @@ TEST_F(ViewChanges, AReplicaWhoseReplayStopsShortOfItsEpochPreparesNoRival) {
   ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
   disk.repair();
   ASSERT_TRUE(eventually([&] { return report(1).epoch == first.block.epoch; }));
-  ASSERT_TRUE(waits_for_the_word({1}));
+  ASSERT_EQ(give_the_word_at_once(world()), std::set<Seat>{1});
   stage().run_for(200ms);
 
   leader.node().send(leader.node().peers(), later_rival_of(first, stage(), leader.identity()));

@@ -286,27 +286,33 @@ TEST_F(CallingReplicas, AreAnsweredOnlyFromAViewThatIsSaved) {
   EXPECT_EQ(answers().at(0).memory, Memory::unsure);
 }
 
-TEST_F(CallingReplicas, GetOneChangeOfViewForEachProcessAndFewForASeat) {
+TEST_F(CallingReplicas, GetNoVoterToWishForAnotherView) {
   deliver(member(6), CallRoll{.wanted = {1}});
+  settle(1s);
+  EXPECT_FALSE(answers().empty());
+  EXPECT_EQ(own_wish(), View{0});
+}
+
+TEST_F(CallingReplicas, WishForAnotherViewOnceTheOtherCallersHaveTheirFirstAnswers) {
+  lose_the_marks();
+  deliver(member(6), CallRoll{});
+  answer({.memory = Memory::sure});
+  settle(1s);
+  EXPECT_EQ(own_wish(), View{0});
+  answer({.memory = Memory::sure});
+  deliver(member(6), CallRoll{.wanted = {1}});
+  settle(2 * beat);
   EXPECT_EQ(own_wish(), View{1});
-  u64 joined = 0;
-  const auto ask_for_the_next = [&](const Identity& from) {
-    const View view = replica->report().view + 1;
-    for (const Seat seat : others)
-      replica->on_peer_message(links.at(member(seat).key.public_key()), Progress{.wish = view});
-    replica->on_peer_up(100 + view.value, from.lease);
-    replica->on_peer_message(100 + view.value, CallRoll{.wanted = view + 1});
-    joined = replica->report().leader_changes.at(index_of(suspicion::Reason::roll_call));
-  };
-  wish_for({});
-  for (int time = 0; time < 5; ++time) ask_for_the_next(member(6));
-  EXPECT_EQ(joined, 1U);
-  Identity renewed = member(6);
-  for (int time = 0; time < 10; ++time) {
-    ++renewed.lease.terms.key[0];
-    ask_for_the_next(renewed);
+}
+
+TEST_F(CallingReplicas, DoNotWaitLongForOneThatClaimsToLackThem) {
+  lose_the_marks();
+  for (int beats = 0; beats < 50; ++beats) {
+    deliver(member(6), CallRoll{});
+    answer({.memory = Memory::sure});
+    settle(beat);
   }
-  EXPECT_EQ(joined, 3U);
+  EXPECT_EQ(own_wish(), View{1});
 }
 
 TEST_F(CallingReplicas, GetFewAnswersHoweverOftenTheyAsk) {
