@@ -11,7 +11,7 @@ Views that decide nothing double the leader's bound, but every decision undid th
 **Fix.** The time for a decision now doubles with the backstop's patience. That happens once lanes have been late under f+1 leaders, so under an honest one, and it lapses after 30 s.
 The leader's own bound stays as it is, so a slow leader gains nothing.
 
-It now doubles once f+1 seats have [spent their allowances](../one-debt-for-each-leader.md), which takes far fewer changes: 16 in the 75 ms row below, with a longest wait of 0.98 s. The table is from before that.
+That doubling is gone: a leader is now [hardly charged for a block that waits for other seats](../a-leader-in-an-overload.md), and none is deposed here. All that follows is from before.
 
 **Tests.** `DistantSeats.LeadersSettleWhenANearSeatAnswersPingsAndNeverVotes`.
 

@@ -116,7 +116,7 @@ bool Agreement::on_repeated_proposal(const SignedBallot& proposer) {
 Agreement::Round& Agreement::accept(const Block& block) {
   std::optional<Round>& round = slot_at(block.height).round;
   KEELHOLD_ASSERT(!round);
-  round = Round{block, ballot_of(view_, block)};
+  round = Round{block, ballot_of(view_, block), context_.now()};
   accepted_ = std::max(accepted_, block.height);
   return *round;
 }
@@ -393,6 +393,15 @@ Tips Agreement::proposed_tips() const {
   for (Height height = proposed_through(); height > decided_; height = height - 1)
     raise_tips(tips, slots_.at(height).round->block.tips);
   return tips;
+}
+
+Time Agreement::awaits_seats_since(Height height) const {
+  const auto found = slots_.find(height);
+  if (found == slots_.end() || !found->second.round) return never;
+  const Round& round = *found->second.round;
+  if (before_restart_.covers(round.ballot)) return never;
+  const bool is_adopted = preparers(found->second, round.ballot).count() >= context_.cluster.weak_quorum();
+  return is_adopted || height <= decided_ ? round.accepted_at : never;
 }
 
 std::vector<Lock> Agreement::locks() const {

@@ -63,6 +63,9 @@ class Agreement {
   // How far the blocks that need nothing more from the leader go without a gap, and within one pipeline.
   Height proposed_through() const;
   Tips proposed_tips() const;
+  // When this replica accepted that block, if it is decided or f + 1 seats have prepared it. The leader can then
+  // neither hurry nor hinder it. Otherwise `never`, as when only another view would let this replica vote for it.
+  Time awaits_seats_since(Height height) const;
   Height executed() const { return executed_; }
   // The highest block that this view has accepted, or locked before a restart.
   Height accepted() const;
@@ -80,6 +83,7 @@ class Agreement {
   struct Round {
     Block block;
     Ballot ballot;
+    Time accepted_at;
     std::optional<Proposal> own_proposal;
     std::optional<SignedBallot> proposer;   // if the leader proposed it here; checked
     bool is_carried = false;                // by the new view: it has a lock, or no tips

@@ -77,7 +77,9 @@ Time Backstop::poll(Ordering& ordering, Height peers_executed) {
     // At random, or faulty seats could end each epoch just before a look.
     look_at_ = now + beat / 2 + Duration(process_.runtime.random() % static_cast<u64>(beat.count()));
     // Time in which this process did not run is charged to nobody.
-    const Duration elapsed = std::min(now - std::exchange(looked_at_, now), 2 * beat);
+    Duration elapsed = std::min(now - std::exchange(looked_at_, now), 2 * beat);
+    // A batch waits for room in the pipeline and then for its own block, so quicker blocks make no lane late.
+    if (ordering.awaits_seats_since() < now - patience() / 2) elapsed /= LeaderMonitor::overload_discount;
     if (keeps_up) {
       note_certified(ordering);
       charge(now < answerable_until_ ? answerable_ : views.leader(), elapsed);

@@ -5,8 +5,8 @@
 namespace keelhold {
 
 // PBFT's request timer: what this replica has seen certified must be executed in time, whatever the leader
-// seemed to propose. No proposal, vote or evidence stops its clock, so no flaw in those can. LeaderMonitor is
-// the quick rule, and this is the sure one.
+// seemed to propose. No proposal, vote or evidence stops its clock, so no flaw in those can. It only runs
+// slower while a block waits for slow seats. LeaderMonitor is the quick rule, and this is the sure one.
 //
 // A lane is late once its certified tip has waited longer than patience(). While any lane is late, the time
 // is charged to the seat that leads. A seat that has used up its allowance is complained of, at once,

@@ -19,9 +19,6 @@ constexpr Duration max_stall = 300ms;
 constexpr Duration max_new_leaders_stall = 120ms;
 constexpr Duration new_for = 1s;
 constexpr int arrears_in_allowance = 8;
-constexpr unsigned max_doublings = 3;
-// By the clock, or a faulty leader would see to it that a doubling never lapsed.
-constexpr Duration doubling_lasts = 30s;
 
 static_assert(LeaderDebts::min_stall < max_new_leaders_stall && max_new_leaders_stall < max_stall);
 
@@ -40,10 +37,6 @@ void LeaderDebts::update(Time now, Seat leader, Duration jitter) {
   const Duration rate = min_rate + jitters_in_rate * std::exchange(jitter_, jitter);
   for (Debt& debt : debts_) debt -= std::min(debt, rate.count() * elapsed.count());
   if (std::exchange(leader_, leader) != leader) leads_since_ = now;
-  if (doublings_ > 0 && doubled_until_ <= now) {
-    --doublings_;
-    doubled_until_ = now + doubling_lasts;
-  }
 }
 
 void LeaderDebts::charge(Duration overdue, Duration elapsed) {
@@ -68,8 +61,6 @@ bool LeaderDebts::is_in_arrears() const {
 void LeaderDebts::on_complaint() {
   if (nth_highest(debts_, weak_quorum_) < allowance() / 2) return;
   std::ranges::fill(debts_, 0);
-  doublings_ = std::min(doublings_ + 1, max_doublings);
-  doubled_until_ = now_ + doubling_lasts;
 }
 
 }  // namespace keelhold

@@ -30,9 +30,8 @@ class LeaderDebts {
   bool has_spent_allowance() const { return debts_[leader_] >= allowance(); }
 
   // This replica has complained of a leader that spent its allowance. If f others have spent half as much,
-  // one of them all is honest, so too much was asked. The debts are then cleared, and timeouts double.
+  // one of them all is honest, so too much was asked. The debts are then cleared.
   void on_complaint();
-  unsigned doublings() const { return doublings_; }
 
  private:
   using Debt = Duration::rep;  // in square microseconds
@@ -45,8 +44,6 @@ class LeaderDebts {
   Duration jitter_{};
   Seat leader_ = 0;
   Time leads_since_;
-  unsigned doublings_ = 0;
-  Time doubled_until_;
 };
 
 }  // namespace keelhold

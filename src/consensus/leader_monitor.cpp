@@ -43,6 +43,8 @@ Time LeaderMonitor::Awaited::update(Height wanted, Height reached, Time now) {
     return never;
   }
   if (height <= reached) *this = {wanted, now};
+  if (const Time from = std::exchange(discounted_from, never); from < now)
+    since += (now - from) - (now - from) / overload_discount;
   return since;
 }
 
@@ -99,6 +101,7 @@ void LeaderMonitor::skip_own_pause() {
   for (Owed& owed : owed_) owed.since += pause;
   for (Time* time : {&view_seen_at_, &decision_.since, &deadline_.time, &polled_at_}) *time += pause;
   if (paused_at_) *paused_at_ += pause;
+  if (decision_.discounted_from != never) decision_.discounted_from += pause;
 }
 
 void LeaderMonitor::charge_overdue_time() {
@@ -215,10 +218,13 @@ Time LeaderMonitor::decision_deadline(bool expects_blocks) {
       expects_blocks ? std::max(agreement_.accepted(), agreement_.decided()) : agreement_.decided();
   const Height reached =
       std::max(std::min(views_.widely_decided(), agreement_.decided()), context_.terms.start);
-  const Time since = decision_.update(wanted, reached, context_.now());
+  const Time now = context_.now();
+  const Time since = decision_.update(wanted, reached, now);
   if (since == never) return never;
-  // The delay is measured to the nearest seats, and faulty ones among those need not vote.
-  return since + 4 * (std::max(bound(), disk_delay()) + beat * (1 << debts_.doublings()));
+  const Time due = since + 4 * (std::max(bound(), disk_delay()) + beat);
+  if (due <= now || awaits_seats_since(reached + 1) == never) return due;
+  decision_.discounted_from = now;
+  return now + overload_discount * (due - now);
 }
 
 }  // namespace keelhold

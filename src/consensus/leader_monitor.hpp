@@ -18,6 +18,11 @@ namespace keelhold {
 // which f + 1 honest replicas prepare needs nothing more from the leader (Agreement::adopt).
 class LeaderMonitor {
  public:
+  // Timers count so much less of the time in which a block waits only for slow seats. Another leader would
+  // wait for them too, and might be one of them. They still run, in case a seat can vote only in another view
+  // while faulty ones pretend to be slow.
+  static constexpr int overload_discount = 16;
+
   LeaderMonitor(const Context& context, SummaryTable& summaries, const Agreement& agreement, Views& views)
       : context_(context),
         summaries_(summaries),
@@ -28,6 +33,11 @@ class LeaderMonitor {
   // Follows the measured network, and doubles with each view that decides nothing.
   Duration bound() const;
   Duration disk_delay() const { return own_syncs_.delay(); }
+
+  // Since when that block has waited only for seats to receive, vote or execute; or `never`.
+  Time awaits_seats_since(Height height) const {
+    return views_.is_change_needed() ? never : agreement_.awaits_seats_since(height);
+  }
 
   // A new epoch clears no debt.
   void go_on_from(const LeaderMonitor& earlier) { debts_ = earlier.debts_; }
@@ -53,8 +63,9 @@ class LeaderMonitor {
   struct Awaited {
     Height height;
     Time since;
+    Time discounted_from = never;
 
-    // When the wait began; `never` if there is none.
+    // When the wait began, as if the discounted time had not passed; `never` if there is none.
     Time update(Height wanted, Height reached, Time now);
   };
 

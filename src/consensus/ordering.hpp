@@ -55,6 +55,8 @@ class Ordering {
   const Views& views() const { return views_; }
   Duration leader_bound() const { return monitor_.bound(); }
   Duration disk_delay() const { return monitor_.disk_delay(); }
+  // Of the next block to execute: see LeaderMonitor.
+  Time awaits_seats_since() const { return monitor_.awaits_seats_since(agreement_.executed() + 1); }
 
  private:
   void on_summary(const Lease& from, const SharedSummary& summary);

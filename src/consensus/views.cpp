@@ -32,6 +32,17 @@ bool Views::is_leader_absent() const {
          std::max(members_[leader()].heard_at, began_) + patience < context_.now();
 }
 
+bool Views::is_change_needed() const {
+  std::size_t wishing = has_complained() ? 1 : 0;
+  std::size_t content = 1 - wishing;
+  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
+    const Member& member = members_[seat];
+    if (seat != context_.seat() && context_.now() <= member.heard_at + silence)
+      ++(member.progress.wish > view_ ? wishing : content);
+  }
+  return wishing > 0 && content < context_.cluster.quorum();
+}
+
 void Views::suspect_leader(suspicion::Reason reason) {
   if (wish_ > view_) return;
   context_.runtime.info("suspects seat {}, which leads view {} of epoch {}: {}", leader(), view_,

@@ -27,6 +27,8 @@ class Views {
 
   // Nothing has come from the leader for several beats.
   bool is_leader_absent() const;
+  // Some seat wishes for another view, and too few of the others are present to do without it.
+  bool is_change_needed() const;
   // Asks for the next view, unless it has already.
   void suspect_leader(suspicion::Reason reason);
   bool has_complained() const { return wish_ > view_; }

@@ -73,9 +73,19 @@ TEST_F(DistantSeats, LeadersSettleWhenANearSeatAnswersPingsAndNeverVotes) {
   process.hooks = {};
 }
 
+TEST_F(DistantSeats, NoLeaderIsDeposedForThat) {
+  begin_with_one_seat_away_by(150ms);
+  Process& process = answer_pings_and_never_vote();
+  const Height before = report(0).executed;
+  read_for(4s);
+  EXPECT_GT(report(0).executed, before + 4 * limits::pipeline_depth);
+  EXPECT_EQ(report(0).view_changes, 0U);
+  process.hooks = {};
+}
+
 class SoakDistantSeats : public DistantSeats, public testing::WithParamInterface<int> {};
 
-// Long enough for the backstop's doublings to lapse, after which leaders change again.
+// Long enough for any doubling of the backstop's patience to lapse.
 TEST_P(SoakDistantSeats, PaymentsKeepTheirBoundBesideANearSeatThatNeverVotes) {
   const Duration one_way = GetParam() * 1ms;
   begin_with_one_seat_away_by(one_way);

@@ -74,19 +74,15 @@ TEST_F(Debts, SeatsThatLeadInRelayGainNothingByCuttingAStallIntoPieces) {
   EXPECT_LT(total, 2 * LeaderDebts::min_stall + 20ms);
 }
 
-TEST_F(Debts, OnlyFPlusOneLateSeatsClearThemAndDoubleTheTimeoutsForAWhile) {
+TEST_F(Debts, OnlyFPlusOneLateSeatsClearThem) {
   for (const Seat seat : {1, 2, 1, 2, 3}) {
-    EXPECT_EQ(debts.doublings(), 0U);
     lead(seat, 0s);
     stall();
     debts.on_complaint();
+    EXPECT_EQ(debts.is_in_arrears(), seat != 3);
   }
-  EXPECT_EQ(debts.doublings(), 1U);
-  lead(1, 29s);
+  lead(1, 0s);
   EXPECT_FALSE(debts.is_in_arrears());
-  EXPECT_EQ(debts.doublings(), 1U);
-  lead(1, 1s);
-  EXPECT_EQ(debts.doublings(), 0U);
 }
 
 }  // namespace
