@@ -12,4 +12,7 @@ led since it last did. The payment now takes under 0.5 s, or 1.7 s with the back
 
 **Tests.** `*/LeadersInRelay.*`, `*/LeadersInRelayByTwoClocks.*` and `EpochsWithoutPause.*`, which hold the attacker to the stated bound.
 
+Once followers waited for a block's date, the relay by two clocks stopped at its first block, and its test passed without an attack. The accomplice now votes too, so that the fast clock's vote makes the others adopt the block.
+The test requires the handovers, and that the second is dated over a second before the first.
+
 **Cost.** As for [S1](s1-a-two-faced-leader-stops-all-payments.md). Two seats in relay that stay below the backstop's patience can still delay payments by some hundreds of milliseconds, until their grace is gone.

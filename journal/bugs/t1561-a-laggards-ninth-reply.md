@@ -11,8 +11,11 @@ That makes two requests for a range, and 8 in all. It holds only if no reply is 
 
 The excess does not grow with the backlog: on 0.3.2, 16 ranges took 18 to 21 replies, or 24 to 25 if the laggard led, in 12 seeds.
 
-**Open.** The product is unchanged, and so is the scenario until somebody else has checked [its replacement](../alternatives/laggard-scenario-without-races.patch). That keeps the limit of 8, waits for the handover, and keeps the laggard in its view.
-It counts 6 to 8 replies in seeds 1 to 100. Without the doubling it counts 10 and fails, where the present one counts 9.
+**Fix.** The product is unchanged. The scenario keeps its limit of 8, waits for the handover, and keeps the laggard in its view.
+It counts 6 to 8 replies in seeds 1 to 100. Without the doubling it counts 10 and fails, where the old one counted 9.
+
+A model that did not write it checked that it is as strict. The backlog, the delay and both limits are the same. The messages that it drops carry only wishes and heights, so they bring the laggard no block.
+The mutant `catch-up-reply-time-never-doubles` now holds that. What it no longer plays by accident, a source that dies and a laggard that leads, the limit of 8 never allowed for.
 
 **What failed.** Waiting for the handover alone is worse: the laggard leads more often, and 9 seeds of 60 fail, with up to 15 replies.
 

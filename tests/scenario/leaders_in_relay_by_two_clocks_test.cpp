@@ -1,5 +1,5 @@
 // Two hostile seats of seven pass the lead to each other. One honest clock is ahead, within the permitted
-// skew, so they can date each handover before the last.
+// skew, so they can date a handover before the last.
 
 #include "scenario/relays.hpp"
 
@@ -19,6 +19,8 @@ TEST_P(LeadersInRelayByTwoClocks, OneThatCensorsAndKeepsTheLeadIsDeposed) {
 
 TEST_P(LeadersInRelayByTwoClocks, TwoThatHandOverInTurnCannotCensor) {
   EXPECT_LT(in_seconds(expect_a_payment(true)), in_seconds(longest_delay(2)));
+  ASSERT_GE(handover_dates.size(), GetParam() == 2 ? 4U : 2U) << "the attack never got going";
+  EXPECT_GT(handover_dates[0] - handover_dates[1], 1s) << "it never used the second clock";
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, LeadersInRelayByTwoClocks, testing::Values(2, 3));

@@ -46,6 +46,7 @@ class Relays : public Scenario, public testing::WithParamInterface<LedgerVersion
     const Epoch epoch = report(2).epoch;
     const auto seat = static_cast<Seat>(epoch.value % 2);
     Stooge& leader = *stooges_[seat].front();
+    Stooge& accomplice = *stooges_[1 - seat].front();
     const Incarnation own = leader.identity.incarnation();
     const LaneId lane{seat};
     const SharedBatch batch = make_batch(header_after(epoch, {lane, {leader.identity.lease.terms.number, 1}}),
@@ -56,7 +57,7 @@ class Relays : public Scenario, public testing::WithParamInterface<LedgerVersion
     const auto certificate = [&](std::vector<LaneAck> lanes) {
       // The block then bears the latest honest time, or the earliest.
       const Duration off = skew_ > 0s ? 1min : 0min;
-      const Time time = stage().now() + (epoch.value / 2 % 2 == 0 ? off : -off);
+      const Time time = stage().now() + ((epoch.value + 1) / 2 % 2 == 0 ? off : -off);
       const Summary summary{epoch, 1, time, std::move(lanes)};
       Summaries summaries;
       for (const auto& of_seat : stooges_) {
@@ -76,6 +77,7 @@ class Relays : public Scenario, public testing::WithParamInterface<LedgerVersion
     const Summaries with_handover = certificate({{lane, batch->run, 1, {batch->digest()}}});
 
     const Height start = report(2).executed;
+    Time date;
     for (Height height = start + 1; height <= start + 65; ++height) {
       if (!before_the_answer([&] { return report(2).executed + limits::pipeline_depth >= height; }))
         return false;
@@ -86,12 +88,19 @@ class Relays : public Scenario, public testing::WithParamInterface<LedgerVersion
                         seat,
                         static_cast<Seat>(1 - seat),
                         certified_tips(stage().cluster(), summaries)};
-      const Digest subject = digest_of(ballot_of(View{}, block));
-      leader.say(Proposal{View{}, block, summaries, stage().cluster().sign(leader.identity.key, subject)});
+      date = block.time;
+      const Ballot ballot = ballot_of(View{}, block);
+      const auto vote_of = [&](const Stooge& one) {
+        return stage().cluster().sign(one.identity.key, digest_of(ballot));
+      };
+      leader.say(Proposal{View{}, block, summaries, vote_of(leader)});
+      // With the fast clock's vote, that makes the others adopt a block whose date they have not reached.
+      if (skew_ > 0s) accomplice.say(Prepare{ballot, vote_of(accomplice), block});
     }
     if (!before_the_answer([&] { return report(2).executed >= start + 65; }) || report(2).view != View{})
       return false;
     if (report(2).epoch == epoch) return true;
+    handover_dates.push_back(date);
     stooges_[seat].pop_front();
     stooges_[seat].push_back(std::make_unique<Stooge>(stage(), seat, own + 2));
     return true;
@@ -110,6 +119,8 @@ class Relays : public Scenario, public testing::WithParamInterface<LedgerVersion
                                << report(2).view_changes << " changes of view";
     return stage().now() - began;
   }
+
+  std::vector<Time> handover_dates;
 
  private:
   // Within a second.

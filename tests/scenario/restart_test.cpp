@@ -76,13 +76,16 @@ TEST_F(Restarts, ALaggardCatchesUpThoughEverySourceIsSlow) {
   machines(2).hold_warden_down(true);  // or it would replace the laggard
   const Height head{1000};
   order_blocks_through(head);
+  const Incarnation first = seated(1);
   rebuild(1);  // the lanes start afresh, so the batches must come with their blocks
+  ASSERT_TRUE(eventually([&] { return seated(1) > first; }));
   stage().run_for(3s);
   Process& laggard = replica(2);
   int replies = 0;
   laggard.hooks.from_peer = [&](PeerId from, PeerMessage& message) {
     const auto* contents = as<Contents>(message);
-    if (contents == nullptr) return true;
+    // It stays in its view, since a leader asks f + 1 seats at once.
+    if (contents == nullptr) return !is<Progress>(message);
     replies += contents->ends_reply ? 1 : 0;
     laggard.runtime().post(250ms,
                            [&laggard, from, message] { laggard.replica()->on_peer_message(from, message); });
@@ -92,7 +95,7 @@ TEST_F(Restarts, ALaggardCatchesUpThoughEverySourceIsSlow) {
   EXPECT_TRUE(eventually([&] { return report(2).executed >= head; }));
   laggard.hooks = {};
   EXPECT_GE(replies, 4);
-  EXPECT_LE(replies, 8);
+  EXPECT_LE(replies, 8);  // four ranges, each asked for at most twice
   machines(2).hold_warden_down(false);
   machines(2).boot_warden();
   EXPECT_TRUE(settles());
