@@ -6,11 +6,12 @@
 
 **Cause.** A store counted as empty only if it had no checkpoint either, and every store gets one of height 0 at once.
 
-**Fix.** `store verify` says that such a store is empty and holds no payment, and names no position or time. `audit --store` fails if it read no segment, though the attested journal has filled one.
+**Fix.** `store verify` fails a store that holds no entry. `audit --store` fails if it read no segment, though the attested journal has filled one.
 
 | Option | Verdict |
 |---|---|
-| `store verify` fails too | Built first. But without the cluster it cannot tell this from a new ledger's sound store, on which the guide's commands must pass |
+| `store verify` says that the store is empty, and exits with 0 | Built second, since without the cluster it cannot tell this from a new ledger's sound store. But a nightly job reads the exit status, and would pass for ever on a copy that never got anything |
+| **`store verify` fails too** | Built. A new ledger's store fails until its first entry is stored, which is true: it is no backup yet |
 | `audit --store` fails whenever the cluster has a segment that the store lacks | Every copy is behind, within seconds at peak, and an old backup must stay auditable |
 | **The audit fails only a store that has no segment** | Built. A store that has lost only its newest segments still passes as an older copy, which the guide now says |
 

@@ -66,7 +66,8 @@ def test_a_backup_fails_without_its_segments_but_not_for_damage_that_a_restore_m
     wait_until("seat 0 has a checkpoint", lambda: any(vault["has_checkpoint"] for vault in cluster.seat(0)["vaults"]))
     bare = shutil.copytree(stores.store_of(cluster, 0) / "checkpoint", cluster.home / "bare" / "checkpoint").parent
     shutil.copytree(stores.store_of(cluster, 0) / "piece", bare / "piece")
-    assert "NO PAYMENT" in keelhold("store", "verify", bare, "--dir", cluster.dir).stdout and verify(bare)["empty"]
+    refusal = keelhold("store", "verify", bare, "--dir", cluster.dir, check=False)
+    assert refusal.returncode == 1 and "NO ENTRY" in refusal.stderr
     pay(cluster, new_gateway, "kept", SEGMENT)
     assert "NO SEGMENT" in cluster.json("audit", "--store", bare, check=False).get("error", "")
 
@@ -75,7 +76,7 @@ def test_a_backup_fails_without_its_segments_but_not_for_damage_that_a_restore_m
     (segment,) = stores.copies_of(scratched, 0)
     first, *middle, last = segment.read_bytes()
     stores.overwrite(segment, bytes([first ^ 1, *middle, last ^ 1]))
-    assert verify(scratched) == intact and int(intact["position"]) == SEGMENT and not intact["empty"]
+    assert verify(scratched) == intact and int(intact["position"]) == SEGMENT
     assert cluster.json("audit", "--store", scratched)["entries_from_store"] == SEGMENT
     cluster.down()
     lose_every_replica(cluster)

@@ -61,7 +61,9 @@ def assert_restored(cluster, journal, end):
 def test_the_guide_restores_a_cluster_from_its_stores(new_cluster, segment_bits):
     cluster = new_cluster(segment_bits=segment_bits)
     take_checkpoints_often(cluster)
-    wait_until("seat 0 has a checkpoint", lambda: stored_heights(cluster, 0))
+    load = cluster.start_load(rate=1000)
+    wait_until("seat 0 has a checkpoint of the load", lambda: any(stored_heights(cluster, 0)))
+    load.finish()
     said = follow(cluster, TEST_A_BACKUP)
     assert "can be restored" in said and "were read from" in said
     journal = lose_every_replica_under_load(cluster)

@@ -25,13 +25,6 @@ void report(const Options& options, const Salvaged& restored, Output& output) {
                  {"checkpoint", end.checkpoint ? nlohmann::ordered_json(end.checkpoint->value) : nullptr},
                  {"checkpoints_passed_over", end.checkpoints_passed_over},
                  {"journal_root", to_hex(restored.descent.found_root())}};
-  output.json["empty"] = end.position == 0;
-  if (end.position == 0) {
-    output.say("{} is EMPTY: it holds NO PAYMENT, and only the opening balances can be restored from it.",
-               options.store.string());
-    output.say("  It is no backup of any entry that the ledger has made.");
-    return;
-  }
   output.say("{} can be restored. A restore would end before position {}, at {}.", options.store.string(),
              end.position, format_time(end.time));
   output.say("  {}", end.checkpoint
@@ -57,6 +50,11 @@ Expected<> verify(const Options& options, Output& output) {
                                       .date = Clock().now(),
                                       .accept_lost_history = options.accept_lost_history});
   if (!restored) return in_context(options.store.string(), restored.error());
+  // A new ledger's store is like this too, but so is a copy that has lost everything, and a job must notice.
+  if (restored->end_of_stores.value().position == 0) {
+    return failure("{} holds NO ENTRY, so it is no backup yet: a restore would have only the opening balances",
+                   options.store.string());
+  }
   report(options, *restored, output);
   return {};
 }
