@@ -37,8 +37,17 @@ class Follower(threading.Thread):
         again, after = [], "0"
         while (page := self.caller.ask(f"/v1/events?after={after}&limit=1000")[2])["events"]:
             again, after = again + page["events"], page["next_after"]
-        if again != self.events:
+        if list(map(self.checked, again)) != list(map(self.checked, self.events)):
             self.broke(f"{len(again)} events from the start differ from the {len(self.events)} that were followed")
+
+    def checked(self, event: dict) -> dict:
+        """Reads an unchecked return again, as the guide says. All returns here are true, so only the mark may go."""
+        unmarked = {name: value for name, value in event.items() if name != "unchecked"}
+        while event.get("unchecked"):
+            event = self.caller.ask(f"/v1/entries/{event['position']}")[2]
+        if event != unmarked:
+            self.broke(f"{unmarked} became {event} when it was checked")
+        return event
 
     def judge(self, journal, institutions, answered_us):
         due = []
