@@ -11,13 +11,16 @@ constexpr u64 bytes_charged_per_request = 4 * kib;
 // For listing the children of a page that is not found.
 constexpr u64 bytes_charged_per_listing = 256 * kib;
 
+u64 nominal_chunk_bytes(TreeShape shape) {
+  return nominal_segment_bytes(shape) / shape.chunks();
+}
+
 u64 likely_bytes(TreeShape /*shape*/, const FetchRoots& /*request*/) {
   return 0;
 }
 
 u64 likely_bytes(TreeShape shape, const FetchChunks& request) {
-  return nominal_segment_bytes(shape) / shape.chunks() *
-         std::min<u64>(request.count, chunks_per_slice(shape));
+  return nominal_chunk_bytes(shape) * std::min<u64>(request.count, chunks_per_slice(shape));
 }
 
 bool took_a_listing(const FetchRoots& request, const Roots& reply) {
@@ -40,8 +43,9 @@ SegmentServer::SegmentServer(const Cluster& cluster, Seat seat, Runtime& runtime
       neighbours_(neighbours),
       local_(local),
       copying_(cluster.seats(), {Pace(rates.bytes_per_second)}),
-      looking_up_(cluster.seats(), {Pace(rates.look_ups_per_second)}) {
+      looking_up_(cluster.seats(), {Pace(rates.bytes_per_second)}) {
   copying_[seat].pace = Pace(rates.bytes_per_second_for_own_seat);
+  looking_up_[seat].pace = Pace(rates.look_ups_per_second);
 }
 
 void SegmentServer::on_request(PeerId peer, const PeerRequest& request) {
@@ -143,8 +147,10 @@ void SegmentServer::serve(Share& share, const Waiting& waiting, const LookUp& re
   local_.look_up(request.sought, [this, &share, peer = waiting.peer, price = price_for(waiting.peer),
                                   request](StoredHistory::Findings findings) {
     share.flows.at(request.payer).spent += 1 + findings.effort;
-    share.pace.spend(runtime_.now(), 1 + price * findings.effort);
-    peers_.send_to(peer, HistoryMessage{LookedUp{request.query, std::move(findings.entries)}});
+    LookedUp reply{request.query, std::move(findings.entries)};
+    const u64 bytes = bytes_charged_per_request + findings.effort * nominal_chunk_bytes(shape_) + encoded_size(reply);
+    share.pace.spend(runtime_.now(), &share == &looking_up_[seat_] ? 1 + findings.effort : price * bytes);
+    peers_.send_to(peer, HistoryMessage{std::move(reply)});
     end_job(share, request.payer);
   });
 }

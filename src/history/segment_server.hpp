@@ -14,9 +14,9 @@ namespace keelhold {
 class SegmentServer {
  public:
   struct Rates {  // for each seat
-    u64 bytes_per_second = 0;
+    u64 bytes_per_second = 0;  // read or sent for another seat: once for copying, and once for look-ups
     u64 bytes_per_second_for_own_seat = 0;
-    u64 look_ups_per_second = 0;  // in StoredHistory::Findings::effort
+    u64 look_ups_per_second = 0;  // for the own seat, in StoredHistory::Findings::effort
     // A replica needs little history from other seats, since it asks its own seat's vault first. This is
     // multiplied by f, so that f faulty replicas together get no more than one does among four.
     u64 times_dearer_for_replicas = 1;
