@@ -1,22 +1,36 @@
 # S1380: Hidden lanes depose an honest leader at the furthest site
 
 **How it showed.** In the simulator, seven seats are on four sites, 10 to 30 ms apart. Two hostile seats answer pings at once, and send their batches and summaries to all but the leader.
-A leader at the furthest site is deposed within a few seconds. The next one is nearer, and stays. The longest wait was 150 ms.
+A leader at the furthest site is deposed within a few seconds. Nearer ones are late by a few ms each time, and go after 20 to 25 s, which tests of 4 s do not see.
+In runs of 100 s that began at the first site, with hostile seats 1,2, 5,6, 1,5 and 2,6, the honest leaders deposed were 3, 1, 1 and 0, all in the first minute. The longest wait was 484 ms, when both hostile seats came next in line.
 
     build/bin/keelhold-national --first-site 3 --hostile 2,3 --attack hide --seconds 6
 
 **Cause.** The leader learns of a hidden lane by a follower's reminder, so it needs that follower's round trip to it: 30 ms. The follower allows 9/8 of its delay to the nearest quorum, and the hostile seats bring that down to 20 ms.
 
-**Nearer leaders go too, more slowly.** A leader that is 20 ms from a follower whose quorum is within 15 ms is late by a few ms each time, and its debt grows for 20 to 25 s. The tests last 4 s, and do not see that.
-In runs of 100 s that began at the first site, with hostile seats 1,2, 5,6, 1,5 and 2,6, the honest leaders deposed were 3, 1, 1 and 0, all in the first minute. The longest wait was 484 ms, when both hostile seats came next in line.
+**No rule spares every honest leader.** Take a follower that sees the leader and one more seat 30 ms away, and the rest within 20. Either the far two are honest and two near ones hide their lanes, or the far two are hostile, near, and answer late.
+The follower sees the same in both cases. So whatever distance an honest leader is allowed, a hostile one may add to every payment, and the only choice is where to stop.
 
-    build/bin/keelhold-national --hostile 1,2 --attack hide --seconds 100
+**What was built, and lost.** In [the patch](../alternatives/bound-by-the-leaders-distance.patch), a follower allows its measured round trip to the leader, up to two delays and up to the 30 ms for which Keelhold is designed.
+We expected that to cost nothing, since hostile seats can already stretch each follower's delay to its furthest honest seat. But for some followers that seat is only 20 ms away, and it is those who depose a slow leader.
 
-**Why the bound is not simply longer.** A follower cannot tell this leader from a near, hostile one that answers pings late and pretends to lack a lane. Whatever the first is allowed, the second may add to every payment.
-[Allowing 1.4 delays](../one-debt-for-each-leader.md#the-bound) did not save the far leader, and gave a slow one 7 ms more. Earlier releases allowed two delays, but spent the first waiting to remind, so they lost nearer leaders too.
+| Simulated, one run each | As it is | With the patch |
+|---|---|---|
+| The test below, of 4 s | Fails | Passes |
+| Honest leaders deposed in 45 s: the far leader; hostile seats 1,2; 5,6; 1,5 | Not run for that long; see above | 1; 0; 0; 1 |
+| The slowest leader that kept its place at site 0: how late, and what it adds to p99 | 35 ms, 42 | At least 41 ms, 49 |
+| The same at sites 1 and 2 | 42 and 44 ms, 36 and 39 | The same |
 
-**Not tried.** Followers near the leader could copy a hiding seat's batches to it as they arrive, as the leader does for followers. It would then propose on f+1 summaries, as for any lane.
+So it passes the test without ending the bug, and takes a slow leader beyond the 45 ms that it may add. More margin would bring that back to the last release's 57.
+
+| Other options | Why not |
+|---|---|
+| 1.4 or 1.5 delays for every leader | [Measured](../one-debt-for-each-leader.md#the-bound): 1.4 did not save the far leader, and gave a slow one 7 ms more. It multiplies a delay that the attacker has already stretched |
+| Followers copy a hiding seat's batches to the leader | It would pass the test, by calculation. But the attacker can give the batch to one far follower last. The leader then needs that follower's summary, which is the same round trip |
+| Measure the delay only to seats that vote | It gives a slow leader nothing, and should pass the test, whose attackers never vote. They need only start |
+| The leader proposes a tip that it lacks, on f+1 summaries | Only one honest seat need hold it, so followers that cannot prepare it would blame the leader |
+| Depose for lateness only on 2f+1 wishes, as Prime does | A slow leader then needs to please only the most lenient follower |
 
 **Test.** `NationalLeaders.SoDoesOneAtTheFurthestSiteThoughLanesAreHiddenFromIt` is expected to fail. It fails outright if a second leader is deposed.
 
-**Status.** Open.
+**Status.** Open. Only knowledge from outside the protocol, such as distances that the operators state, can tell the two cases apart.
