@@ -35,6 +35,7 @@ class Ordering {
   // get there too, but orders nothing new.
   void close() { closed_ = true; }
   void go_on_from(const Ordering& earlier);
+  void presume_absent(SeatSet seats) { views_.presume_absent(seats); }
   void suspect_leader(suspicion::Reason reason) { views_.suspect_leader(reason); }
   void set_behind(bool is_behind) { monitor_.set_behind(is_behind); }
   // Hands the leader a certificate, even if that is this replica.

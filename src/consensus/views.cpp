@@ -28,8 +28,8 @@ void Views::restore(View view) {
 
 bool Views::is_leader_absent() const {
   const Duration patience = silence + 2 * context_.gauge.delay();
-  return leader() != context_.seat() &&
-         std::max(members_[leader()].heard_at, began_) + patience < context_.now();
+  const Time heard_at = std::max(members_[leader()].heard_at, presumed_absent_[leader()] ? Time{} : began_);
+  return leader() != context_.seat() && heard_at + patience < context_.now();
 }
 
 bool Views::is_change_needed() const {

@@ -25,6 +25,8 @@ class Views {
   bool is_view_saved() const { return entry_logged_ == 0 || context_.effects.is_saved(entry_logged_); }
   Seat leader() const { return context_.terms.leader_of(view_); }
 
+  // These seats had fallen silent before this epoch began.
+  void presume_absent(SeatSet seats) { presumed_absent_ = seats; }
   // Nothing has come from the leader for several beats.
   bool is_leader_absent() const;
   // Some seat wishes for another view, and too few of the others are present to do without it.
@@ -78,6 +80,7 @@ class Views {
   std::optional<NewView> own_new_view_;
   std::vector<Member> members_;
   Time began_;
+  SeatSet presumed_absent_;  // until heard from
   Time entered_at_;  // the current view
   Time beat_at_;
 };

@@ -77,6 +77,20 @@ TEST_F(Succession, AStandInThatIsAwayCostsNoTimeoutAndIsNotAskedAgain) {
   EXPECT_EQ(report(2).view_changes, 1U);
 }
 
+TEST_F(Succession, NeitherOfTwoSilentSeatsIsWaitedForAfterAHandover) {
+  begin(7);
+  mute(1);
+  mute(2);
+  stage().run_for(1s);
+  const Epoch before = report(3).epoch;
+  rebuild(0);
+  ASSERT_TRUE(eventually([&] { return report(3).epoch > before; }));
+  stage().run_for(20ms);
+  EXPECT_EQ(report(3).leader, 3);
+  heal();
+  EXPECT_TRUE(settles());
+}
+
 // The simulator's watch compares the turns of every replica that attests.
 TEST_F(Succession, ReplicasThatRestartOrAreRebuiltKnowARankingThatIsNotByNumber) {
   begin();
