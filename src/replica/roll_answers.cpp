@@ -18,7 +18,8 @@ void RollAnswers::on_call(PeerId link, const Lease& from, const CallRoll& call) 
 bool RollAnswers::is_anyone_gathering(Epoch epoch, Time since) const {
   return std::ranges::any_of(callers_, [&](const Caller& caller) {
     const Question& question = caller.questions[epoch.value % caller.questions.size()];
-    return question.call.epoch == epoch && question.call.wanted == View{} && question.lapses > since + silence;
+    return question.call.epoch == epoch && question.call.wanted == View{} &&
+           question.lapses > since + silence;
   });
 }
 

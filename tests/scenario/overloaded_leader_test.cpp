@@ -13,7 +13,8 @@ class OverloadedLeaders : public Scenario {
       Process& starved = replica(seat);
       starved.hooks.from_peer = [&starved, delay](PeerId from, PeerMessage& message) {
         if (!is<SharedBatch>(message) && !is<Contents>(message)) return true;
-        starved.runtime().post(delay, [&starved, from, message] { starved.replica()->on_peer_message(from, message); });
+        starved.runtime().post(
+            delay, [&starved, from, message] { starved.replica()->on_peer_message(from, message); });
         return false;
       };
     }
@@ -23,7 +24,8 @@ class OverloadedLeaders : public Scenario {
   u64 read_for(Duration length) {
     const Height before = report(0).executed;
     for (int count = 0; count < length / 50ms; ++count) {
-      submit(static_cast<Seat>(count % 3), TestCluster::gateway_key(1), stage().keys.read_request(1, {ReadBalance{1}}));
+      submit(static_cast<Seat>(count % 3), TestCluster::gateway_key(1),
+             stage().keys.read_request(1, {ReadBalance{1}}));
       stage().run_for(50ms);
     }
     return report(0).executed.value - before.value;

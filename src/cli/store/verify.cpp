@@ -52,8 +52,9 @@ Expected<> verify(const Options& options, Output& output) {
   if (!restored) return in_context(options.store.string(), restored.error());
   // A new ledger's store is like this too, but so is a copy that has lost everything, and a job must notice.
   if (restored->end_of_stores.value().position == 0) {
-    return failure("{} holds NO ENTRY, so it is no backup yet: a restore would have only the opening balances",
-                   options.store.string());
+    return failure(
+        "{} holds NO ENTRY, so it is no backup yet: a restore would have only the opening balances",
+        options.store.string());
   }
   report(options, *restored, output);
   return {};
