@@ -103,6 +103,7 @@ The developers, reviewers and testers that entries mention were language models.
 ## Ordering
 - [What a flooding peer may cost](a-flooding-peer.md)
 - [A lane for every door](a-lane-for-every-door.md)
+- [A leader in an overload](a-leader-in-an-overload.md)
 - [Keeping a closed epoch closed against an attacker who moves](an-attacker-who-moves.md)
 - [Ceilings that payments do not meet](ceilings-for-paid-work.md)
 - [A failed read is not damage, and lost state is not lost votes](doubt-and-damage.md)
