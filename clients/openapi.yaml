@@ -93,6 +93,84 @@ paths:
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /v1/payments:
+    post:
+      operationId: pay
+      summary: Pay another member's customer, by routing and account number
+      description: >
+        Without `wait` it settles in that member's inbox. With `wait` it is an offer, and the answer comes once it is `settled`, `rejected`
+        or `expired`. It is declined as `wrong_member` if no member has the routing number. It takes version 3 of the ledger, and a member
+        that is listed.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Gateway"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/RoutedPayment" }
+            example: { debit: "0", amount: "2500", creditor: { routing: "231380104", account: "0012345", name: Ada Byron } }
+      responses:
+        "200":
+          description: The outcome is final.
+          headers:
+            Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
+          content:
+            application/json:
+              schema: { anyOf: [{ $ref: "#/components/schemas/Routed" }, { $ref: "#/components/schemas/Discarded" }] }
+        "202": { $ref: "#/components/responses/Unknown" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/answers:
+    post:
+      operationId: answer
+      summary: Accept or reject up to 1,000 offers to your member
+      description: >
+        Credit a customer only once its acceptance is `settled`. An offer that has ended is declined as `no_open_hold`. After any other
+        decline it stays open.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Gateway"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [answers]
+              properties:
+                answers: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/Answer" } }
+            example: { answers: [{ payment: "17", credit: "4" }, { payment: "18", reject: AC01 }] }
+      responses:
+        "200":
+          description: Every outcome is final. They are in the order of the request.
+          headers:
+            Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [answers]
+                properties:
+                  answers:
+                    type: array
+                    items: { anyOf: [{ $ref: "#/components/schemas/Answered" }, { $ref: "#/components/schemas/Discarded" }] }
+        "202":
+          description: The outcomes are unknown. Send them all again with the same key.
+          headers:
+            Retry-After: { $ref: "#/components/headers/RetryAfter" }
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [answers]
+                properties:
+                  answers: { type: array, items: { $ref: "#/components/schemas/Unknown" } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /v1/entries/{position}/capture:
     post:
       operationId: capture
@@ -304,6 +382,7 @@ paths:
                   - $ref: "#/components/schemas/Return"
                   - $ref: "#/components/schemas/Opening"
                   - $ref: "#/components/schemas/StateChange"
+                  - $ref: "#/components/schemas/Routed"
         "202": { $ref: "#/components/responses/Unknown" }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -454,6 +533,61 @@ paths:
                   max_accounts: { $ref: "#/components/schemas/Number", description: How many it may open itself. }
                   max_holds: { $ref: "#/components/schemas/Number", description: How many it may have open as the payer. }
                   max_returns: { $ref: "#/components/schemas/Number", description: How many payments of the last 30 days it may return. }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/members:
+    get:
+      operationId: members
+      summary: List the members that can be paid by routing number
+      responses:
+        "200":
+          description: It is no older than the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [members]
+                properties:
+                  members:
+                    type: array
+                    items:
+                      type: object
+                      required: [member, name, routing, envelope_key, inbox_only]
+                      properties:
+                        member: { $ref: "#/components/schemas/Member" }
+                        name: { $ref: "#/components/schemas/Name" }
+                        routing: { $ref: "#/components/schemas/Routing" }
+                        envelope_key: { type: string, pattern: "^[0-9a-f]{64}$" }
+                        inbox_only: { type: boolean, description: Transfers and holds to its other accounts are declined as `credit_blocked`. }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/rights:
+    get:
+      operationId: rights
+      summary: Read what this gateway's key and your token may do
+      description: A request beyond either gets a 403 `no-right`, and leaves its Idempotency-Key unused.
+      responses:
+        "200":
+          description: It is no older than the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [gateway, rights]
+                properties:
+                  gateway: { type: integer }
+                  rights: { $ref: "#/components/schemas/Rights" }
+                  max_paid: { $ref: "#/components/schemas/Number", description: What the key may pay or reserve in one window. }
+                  paid_in_window: { $ref: "#/components/schemas/Sum" }
+                  token:
+                    description: Only for a token that has a name.
+                    type: object
+                    required: [name, rights]
+                    properties:
+                      name: { type: string }
+                      rights: { $ref: "#/components/schemas/Rights" }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
@@ -648,6 +782,99 @@ components:
           type: [string, "null"]
           pattern: "^[1-9][0-9]{0,6}$"
 
+    Routing: { type: string, pattern: "^[0-9]{9}$", description: Its last digit checks the others. }
+    Name: { type: string, minLength: 1, maxLength: 70, description: "At most 70 bytes of UTF-8, with no control character." }
+    CustomerAccount: { type: string, pattern: "^[!-~]([ -~]{0,32}[!-~])?$", description: As the customer's member writes it. }
+    Unreadable: { const: unreadable, description: "This gateway cannot open the envelope, so the accounts and names are missing." }
+    Rights: { type: array, items: { enum: [read, pay, answer, accounts] } }
+    Party:
+      description: It travels in an envelope that only the two members can open.
+      type: object
+      additionalProperties: false
+      properties:
+        account: { oneOf: [{ $ref: "#/components/schemas/CustomerAccount" }, { type: "null" }] }
+        name: { oneOf: [{ $ref: "#/components/schemas/Name" }, { type: "null" }] }
+    Creditor:
+      description: A request needs `account`. It and `name` travel in the envelope.
+      type: object
+      additionalProperties: false
+      required: [routing]
+      properties:
+        routing: { $ref: "#/components/schemas/Routing" }
+        account: { $ref: "#/components/schemas/CustomerAccount" }
+        name: { oneOf: [{ $ref: "#/components/schemas/Name" }, { type: "null" }] }
+    RoutedPayment:
+      description: "`null` counts as absent. The `remittance` may have 420 bytes at most, and is not in the envelope."
+      type: object
+      additionalProperties: false
+      required: [debit, amount, creditor]
+      properties:
+        debit: { $ref: "#/components/schemas/Number" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        creditor: { allOf: [{ $ref: "#/components/schemas/Creditor" }, { type: object, required: [account] }] }
+        debtor: { oneOf: [{ $ref: "#/components/schemas/Party" }, { type: "null" }] }
+        reference: { oneOf: [{ $ref: "#/components/schemas/Reference" }, { type: "null" }] }
+        end_to_end_id: { oneOf: [{ $ref: "#/components/schemas/EndToEndId" }, { type: "null" }] }
+        remittance: { oneOf: [{ $ref: "#/components/schemas/Remittance" }, { type: "null" }] }
+        wait:
+          description: Makes it an offer, which the payee's member has 1 to 60 seconds to accept.
+          type: [string, "null"]
+          pattern: "^([1-9]|[1-5][0-9]|60)$"
+    Answer:
+      description: "`payment` is the offer's position. Give your account that takes the money, or a code."
+      oneOf:
+        - type: object
+          additionalProperties: false
+          required: [payment, credit]
+          properties:
+            payment: { $ref: "#/components/schemas/Number" }
+            credit: { $ref: "#/components/schemas/Number" }
+        - type: object
+          additionalProperties: false
+          required: [payment, reject]
+          properties:
+            payment: { $ref: "#/components/schemas/Number" }
+            reject: { $ref: "#/components/schemas/ReturnCode" }
+    Routed:
+      description: A payment by routing number. Only a `settled` one has moved money. Only a look-up says `pending`, which is an offer's verdict.
+      type: object
+      required: [id, status, debit, amount, reference, creditor, position, time]
+      properties:
+        id: { $ref: "#/components/schemas/Number" }
+        status: { enum: [settled, rejected, expired, declined, pending] }
+        reason: { $ref: "#/components/schemas/Reason" }
+        detail: { type: string }
+        code: { $ref: "#/components/schemas/ReturnCode" }
+        debit: { $ref: "#/components/schemas/Number" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        reference: { $ref: "#/components/schemas/Reference" }
+        creditor: { $ref: "#/components/schemas/Creditor" }
+        debtor: { $ref: "#/components/schemas/Party" }
+        envelope: { $ref: "#/components/schemas/Unreadable" }
+        wait: { $ref: "#/components/schemas/Number" }
+        end_to_end_id: { $ref: "#/components/schemas/EndToEndId" }
+        remittance: { $ref: "#/components/schemas/Remittance" }
+        expires_at: { $ref: "#/components/schemas/Time" }
+        position: { $ref: "#/components/schemas/Number" }
+        end_position: { $ref: "#/components/schemas/Number", description: Of the entry that ended the offer. }
+        time: { $ref: "#/components/schemas/Time" }
+    Answered:
+      description: An acceptance is `settled`, and a rejection `done`. `hold` and `payment` are both the offer's position.
+      type: object
+      required: [id, status, hold, payment, position, time]
+      properties:
+        id: { $ref: "#/components/schemas/Number" }
+        status: { enum: [settled, done, declined] }
+        reason: { $ref: "#/components/schemas/Reason" }
+        hold: { $ref: "#/components/schemas/Number" }
+        payment: { $ref: "#/components/schemas/Number" }
+        code: { $ref: "#/components/schemas/ReturnCode" }
+        debit: { $ref: "#/components/schemas/Number" }
+        credit: { $ref: "#/components/schemas/Number" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        position: { $ref: "#/components/schemas/Number" }
+        time: { $ref: "#/components/schemas/Time" }
+
     Final:
       anyOf:
         - $ref: "#/components/schemas/Settled"
@@ -817,14 +1044,21 @@ components:
         hold: { $ref: "#/components/schemas/Number" }
         original: { $ref: "#/components/schemas/Number" }
         false_original: { $ref: "#/components/schemas/Number", description: "Its payer called this a return of that position, which does not agree. It is shown as a transfer." }
-        unchecked: { const: true, description: A return whose original could not be read in time. }
+        unchecked: { const: true, description: A return or an answer whose original could not be read in time. }
+        creditor: { $ref: "#/components/schemas/Creditor" }
+        debtor: { $ref: "#/components/schemas/Party" }
+        envelope: { $ref: "#/components/schemas/Unreadable" }
+        wait: { $ref: "#/components/schemas/Number" }
+        payment: { $ref: "#/components/schemas/Number" }
         code: { type: string }
         position: { $ref: "#/components/schemas/Number" }
 
     Event:
       description: |
         An entry that names your member. Only the caller's member gets `gateway` (the book), `id`, `signer`, and declines. One about two accounts
-        that is not declined has `debit_member` and `credit_member`. Skip a type that you do not know.
+        that is not declined has `debit_member` and `credit_member`. Skip a type that you do not know, but stop at `unknown`: that takes
+        a later gateway. A payment by routing number is a `transfer` with a `creditor`, and an offer is a `hold` with that and a `wait`.
+        The `capture` or `void` that answers an offer has its position as `payment`, and repeats its texts.
 
         | `type` | `status`, unless declined | Has |
         |---|---|---|
@@ -836,7 +1070,8 @@ components:
         | `opening`; `account_state` | `done` | `account`, and `count`; or `state` |
         | `cancellation` | `discarded` | |
         | `void_ids` | `done` | `count` ids of the book `gateway`, from `id` on, which a recovery has skipped |
-        | `admission`; `revocation` | `done` | `gateway`, and for the first its `public_key` |
+        | `admission`; `revocation` | `done` | `gateway`, and for the first its `public_key`, with any `rights` and `max_paid` |
+        | `listing` | `done` | `member`, `name`, `routing`, `inbox`, `envelope_key`, `inbox_only` |
         | `limits` | `done` | those of `net_debit_cap`, `max_accounts`, `max_holds` and `max_returns` that were set |
         | `member_added`, `suspension`, `resumption` | `done` | |
         | `window` | `done` | `window`, `paid`, `received`, `net`, `funded`, `defunded` |
@@ -867,12 +1102,25 @@ components:
         hold: { $ref: "#/components/schemas/Number" }
         original: { $ref: "#/components/schemas/Number" }
         false_original: { $ref: "#/components/schemas/Number", description: "Its payer called this a return of that position, which does not agree. It is shown as a transfer." }
-        unchecked: { const: true, description: A return whose original could not be read in time. }
+        unchecked: { const: true, description: A return or an answer whose original could not be read in time. }
+        creditor: { $ref: "#/components/schemas/Creditor" }
+        debtor: { $ref: "#/components/schemas/Party" }
+        envelope: { $ref: "#/components/schemas/Unreadable" }
+        wait: { $ref: "#/components/schemas/Number" }
+        payment: { $ref: "#/components/schemas/Number" }
         code: { type: string }
         account: { $ref: "#/components/schemas/Number" }
         count: { $ref: "#/components/schemas/Number" }
         state: { $ref: "#/components/schemas/AccountState" }
         public_key: { type: string, pattern: "^[0-9a-f]{64}$" }
+        rights: { $ref: "#/components/schemas/Rights" }
+        max_paid: { $ref: "#/components/schemas/Number" }
+        member: { $ref: "#/components/schemas/Member" }
+        name: { $ref: "#/components/schemas/Name" }
+        routing: { $ref: "#/components/schemas/Routing" }
+        inbox: { $ref: "#/components/schemas/Number" }
+        envelope_key: { type: string, pattern: "^[0-9a-f]{64}$" }
+        inbox_only: { type: boolean }
         net_debit_cap: { oneOf: [{ $ref: "#/components/schemas/Number" }, { type: "null" }] }
         max_accounts: { $ref: "#/components/schemas/Number" }
         max_holds: { $ref: "#/components/schemas/Number" }
@@ -905,6 +1153,7 @@ components:
             - urn:keelhold:problem:bad-idempotency-key     # 400
             - urn:keelhold:problem:unauthorized            # 401
             - urn:keelhold:problem:forbidden               # 403
+            - urn:keelhold:problem:no-right                # 403
             - urn:keelhold:problem:not-found               # 404
             - urn:keelhold:problem:wrong-method            # 405
             - urn:keelhold:problem:already-decided         # 409
@@ -915,9 +1164,12 @@ components:
             - urn:keelhold:problem:wrong-gateway           # 421
             - urn:keelhold:problem:bad-field               # 422
             - urn:keelhold:problem:idempotency-key-reused  # 422
+            - urn:keelhold:problem:ledger-version          # 422
+            - urn:keelhold:problem:not-listed              # 422
             - urn:keelhold:problem:unavailable             # 503
             - urn:keelhold:problem:idempotency-key-dated-ahead  # 503
             - urn:keelhold:problem:outbox-unsafe           # 503
+            - urn:keelhold:problem:no-envelope-key         # 503
         title: { type: string }
         status: { type: integer }
         detail: { type: string, description: What to change. }

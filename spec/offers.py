@@ -11,12 +11,12 @@ from typing import NamedTuple
 from search import holds, search
 
 KEYS = 2
-QUOTA = 1  # of open offers
+QUOTA = 2  # of open holds, offers included
 
 
 class Terms(NamedTuple):
     """What a gateway put into the call, from the directory as it stood."""
-    inbox: int
+    member: int  # that has the routing number. A call that named it, or its inbox, would change with it
     payee_key: int
     payer_key: int
 
@@ -24,6 +24,7 @@ class Terms(NamedTuple):
 class Offer(NamedTuple):
     terms: Terms
     ends: tuple[str, ...] = ()
+    is_misrouted: bool = False
 
 
 class World(NamedTuple):
@@ -37,6 +38,7 @@ class World(NamedTuple):
     told: tuple[str, ...] = ("",) * KEYS
     posted: frozenset[int] = frozenset()  # to the payee's customer
     is_debit_blocked: bool = False
+    others: int = 0  # open offers of other invoices to the same payee, which are never answered
 
 
 def ended(world: World, key: int, how: str) -> World:
@@ -51,10 +53,25 @@ def told(world: World, what: str) -> World:
     return world._replace(told=(*world.told[:key], what, *world.told[key + 1:]), key=key + again)
 
 
+def open_offers(world: World) -> int:
+    return world.others + sum(1 for offer in world.offers if offer and not offer.ends)
+
+
+def has_room(world: World) -> bool:
+    """All the payer's holds are offers to this payee."""
+    return open_offers(world) * (2 if holds("a_quota_for_each_payee") else 1) < QUOTA
+
+
 def ledger_steps(world: World) -> Iterator[tuple[str, World]]:
+    if has_room(world):
+        yield "another invoice is offered", world._replace(others=world.others + 1)
     for key, terms in world.sent:
-        if not world.offers[key]:
-            yield f"offer {key} executes", world._replace(offers=(*world.offers[:key], Offer(terms), *world.offers[key + 1:]))
+        if world.offers[key]:
+            continue
+        is_stale = terms.member != world.directory.member
+        is_declined = not has_room(world) or (is_stale and holds("naming_the_payees_key"))
+        placed = Offer(terms, ("declined",) if is_declined else (), is_stale)
+        yield f"offer {key} executes", world._replace(offers=(*world.offers[:key], placed, *world.offers[key + 1:]))
     for key, offer in enumerate(world.offers):
         if not offer or len(offer.ends) > 1 or (offer.ends and holds("ending_closes")):
             continue
@@ -73,7 +90,7 @@ def ledger_steps(world: World) -> Iterator[tuple[str, World]]:
 def looks_the_same(world: World, first: Terms) -> bool:
     """Whether a gateway takes a retry, which it would seal anew, for the call that is in the journal."""
     now = world.directory
-    if first.inbox != now.inbox and not holds("comparing_members"):
+    if first.member != now.member and not holds("comparing_members"):
         return False
     if first[1:] == now[1:]:
         return True
@@ -110,17 +127,12 @@ def steps(world: World) -> Iterator[tuple[str, World]]:
     yield from ledger_steps(world)
     yield from payer_steps(world)
     yield from payee_steps(world)
-    yield "the payee's inbox changes", world._replace(directory=world.directory._replace(inbox=1))
+    yield "another member gets the routing number", world._replace(directory=world.directory._replace(member=1))
     yield "the payee's envelope key changes", world._replace(directory=world.directory._replace(payee_key=1))
     changed = world._replace(directory=world.directory._replace(payer_key=1))
     yield "the payer's envelope key changes", changed
     yield "the payer loses its envelope key", changed._replace(has_old_payer_key=False)
     yield "the payer blocks its account", world._replace(is_debit_blocked=True)
-
-
-def may_offer_to_a_third(world: World) -> bool:
-    open_offers = sum(1 for offer in world.offers if offer and not offer.ends)
-    return holds("a_quota_for_each_payee") or open_offers < QUOTA
 
 
 def flaw(world: World) -> str | None:
@@ -133,7 +145,9 @@ def flaw(world: World) -> str | None:
         return "AN_INVOICE_IS_PAID_ONCE"
     if any(world.offers[key] and one and one != ("settled",) for key, one in enumerate(ends) if key in world.posted):
         return "NOTHING_IS_POSTED_UNPAID"
-    if not may_offer_to_a_third(world):
+    if any(offer and offer.is_misrouted and "settled" in offer.ends for offer in world.offers):
+        return "MONEY_GOES_WHERE_THE_ENVELOPE_OPENS"
+    if open_offers(world) >= QUOTA:
         return "A_SILENT_PAYEE_STOPS_NO_OTHER"
     return None
 

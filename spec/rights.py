@@ -60,6 +60,8 @@ def steps(world: World) -> Iterator[tuple[str, World]]:
     yield "number 0 is narrowed", world._replace(is_narrowed=True, may_pay=(False, not holds("rights_of_the_key")))
     if world.is_narrowed and not holds("old_admissions_widen_nothing"):
         yield "an order without rights admits it again", world._replace(may_pay=(True, True))
+    if world.is_narrowed and not holds("a_new_key_needs_rights"):
+        yield "an order without rights gives it a new key, on the same machine", world._replace(may_pay=(True, False))
 
 
 def flaw(world: World) -> str | None:

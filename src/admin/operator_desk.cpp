@@ -14,8 +14,13 @@ constexpr Duration max_wait_for_copies = 2s;
 // Asks for a window's state without any totals.
 constexpr u32 beyond_all_members = limits::members;
 
-// Admissions that differ only in the stop that they name do the same.
+// Admissions that differ only in the stop that they name do the same. So do fundings that differ only in
+// naming the member, which an `ok` entry does not record.
 Bytes effect_of(const NumberedAction& action) {
+  if (const auto* named = std::get_if<FundMember>(&action))
+    return std::visit([](const auto& order) { return encode(NumberedAction(order)); }, named->order);
+  if (const auto* narrowed = std::get_if<AdmitWithRights>(&action))
+    return encode(NumberedAction(AdmitWithRights{narrowed->admission, no_position, narrowed->rights}));
   const AdmitGateway* admission = admission_in(action);
   return encode(admission != nullptr ? *admission : action);
 }
@@ -96,6 +101,18 @@ Expected<std::optional<GatewayReport>> OperatorDesk::gateway(GatewayId gateway) 
 
 Expected<std::optional<GatewayReport>> OperatorDesk::find_key(const FindKey& query) {
   return read<GatewayReport>(query);
+}
+
+Expected<std::optional<std::vector<MemberFigures>>> OperatorDesk::members() {
+  std::vector<MemberFigures> all;
+  for (;;) {
+    const auto read_part = read<MembersReport>(ShowMembers{static_cast<u32>(all.size())});
+    KEELHOLD_TRY(read_part);
+    const std::optional<MembersReport>& part = *read_part;
+    if (!part) return std::nullopt;
+    all.insert(all.end(), part->members.begin(), part->members.end());
+    if (part->members.size() < MembersReport::max_members) return all;
+  }
 }
 
 Expected<std::optional<WindowStatement>> OperatorDesk::window(WindowNumber window) {

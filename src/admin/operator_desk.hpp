@@ -66,6 +66,8 @@ class OperatorDesk {
   Expected<std::optional<MemberReading>> member(MemberId member);
   Expected<std::optional<GatewayReport>> gateway(GatewayId gateway);
   Expected<std::optional<GatewayReport>> find_key(const FindKey& query);
+  // All of them, in the order in which they joined. Nothing under version 2.
+  Expected<std::optional<std::vector<MemberFigures>>> members();
   // An open window takes one read for each WindowReport::max_totals members, and may change between them.
   Expected<std::optional<WindowStatement>> window(WindowNumber window);
   // The journal's size at the last of those reads.

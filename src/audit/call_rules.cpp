@@ -31,7 +31,12 @@ void reserve(State& state, AccountId debit, AccountId credit, Amount amount, int
   if (payer.id != state.accounts[credit].member) payer.debt += change;
 }
 
-void try_out(State& state, const Trial& trial, int sign) {
+void charge(NamedKey* key, __int128 amount) {
+  if (key != nullptr) key->paid += amount;
+}
+
+void try_out(State& state, const Trial& trial, NamedKey* key, int sign) {
+  charge(key, __int128{trial.amount} * sign);
   (trial.is_hold ? reserve : pay)(state, trial.debit, trial.credit, trial.amount, sign);
 }
 
@@ -42,7 +47,12 @@ void name_counterparty(const State& state, Entry& right) {
   right.second_member = right.first_is_payee ? payer : state.accounts[right.credit].member;
 }
 
-void end_hold(State& state, const Hold& hold, Entry& right) {
+void end_hold(State& state, const Hold& hold, Entry& right, Amount paid = 0) {
+  if (const auto terms = state.hold_terms.extract(hold.position)) {
+    const auto& [position, is_offer, window, key] = terms.mapped();
+    if (is_offer) --state.offers_like(hold);
+    if (window == state.open_window) charge(state.named_key(key), __int128{paid} - hold.amount);
+  }
   reserve(state, hold.debit, hold.credit, hold.amount, -1);
   state.holds.erase(hold);
   right.debit = hold.debit;
@@ -55,14 +65,29 @@ void end_hold(State& state, const Hold& hold, Entry& right) {
 class Operation {
  public:
   Operation(State& state, OpenCall& call, Member& caller, const Entry& given, Entry& right)
-      : state_(state), call_(call), caller_(caller), given_(given), right_(right) {}
+      : state_(state),
+        call_(call),
+        caller_(caller),
+        key_(state.named_key(state.gateways[call.last.signer].key)),
+        given_(given),
+        right_(right) {}
+
+  // A call that fails this gets no verdict.
+  Expected<> check_may_be_made() const {
+    if (given_.needs_version_3() && !state_.listed.contains(caller_.id))
+      return failure("member {} is not listed", caller_.id);
+    if (key_ == nullptr || has_right(key_->rights.rights)) return {};
+    return failure("the key of gateway {} has no right to make it", call_.last.signer);
+  }
 
   Expected<> operator()(tail::Transfer& transfer) {
     copy_payment();
-    const bool is_valid = is_valid_payment();
-    if (!decide_linked(is_valid ? judge_payment(transfer.details.credit_member, false) : Verdict::invalid))
-      return {};
+    const Verdict verdict = transfer.route       ? judge_route(*transfer.route)
+                            : is_valid_payment() ? judge_payment(transfer.details.credit_member, false)
+                                                 : Verdict::invalid;
+    if (!decide_linked(verdict)) return {};
     pay(state_, right_.debit, right_.credit, right_.amount);
+    charge(key_, right_.amount);
     name_counterparty(state_, right_);
     return {};
   }
@@ -71,24 +96,32 @@ class Operation {
     copy_payment();
     hold.expires_at = {};
     const std::chrono::seconds timeout(hold.timeout_seconds);
-    const bool is_valid = is_valid_payment() && timeout >= 1s && timeout <= limits::max_hold_timeout;
-    const bool is_full = caller_.holds >= caller_.limits.max_holds;
-    if (!decide_linked(is_valid ? judge_payment(hold.details.credit_member, is_full) : Verdict::invalid))
-      return {};
+    if (hold.route && timeout == 0s) return failure("an offer has a wait");
+    if (!decide_linked(judge_hold(hold, timeout))) return {};
     hold.expires_at = right_.time + timeout;
     reserve(state_, right_.debit, right_.credit, right_.amount);
-    state_.holds.insert(
-        {state_.position, state_.era, hold.expires_at, right_.debit, right_.credit, right_.amount});
+    charge(key_, right_.amount);
+    const Hold placed{state_.position, state_.era,    hold.expires_at,
+                      right_.debit,    right_.credit, right_.amount};
+    state_.holds.insert(placed);
+    if (hold.route) ++state_.offers_like(placed);
+    if (hold.route || key_ != nullptr) {
+      state_.hold_terms[placed.position] = {placed.position, hold.route.has_value(), state_.open_window,
+                                            key_ != nullptr ? std::optional(key_->key) : std::nullopt};
+    }
     name_counterparty(state_, right_);
     return {};
   }
 
   Expected<> operator()(tail::Capture& capture) {
+    if (capture.accepted_into) capture.is_whole = true;
     if (!capture.is_whole) right_.amount = given_.amount;
     const auto hold = open_hold(capture.hold);
     if (!decide(judge_capture(capture, hold)) || !hold) return {};
-    end_hold(state_, *hold, right_);
-    if (!capture.is_whole) right_.amount = given_.amount;
+    const Amount paid = capture.is_whole ? hold->amount : given_.amount;
+    end_hold(state_, *hold, right_, paid);
+    right_.amount = paid;
+    right_.credit = capture.accepted_into.value_or(hold->credit);
     pay(state_, right_.debit, right_.credit, right_.amount);
     return {};
   }
@@ -97,7 +130,9 @@ class Operation {
     const auto hold = open_hold(voided.hold);
     if (!hold) {
       decide(Verdict::no_open_hold);
-    } else if (decide(owns(hold->credit) ? Verdict::ok : Verdict::forbidden)) {
+    } else if (decide(owns(hold->credit) && state_.is_offer(*hold) == voided.rejected_as.has_value()
+                          ? Verdict::ok
+                          : Verdict::forbidden)) {
       end_hold(state_, *hold, right_);
     }
     return {};
@@ -117,6 +152,7 @@ class Operation {
     if (row) drop(*row);
     state_.returns.insert(next);
     ++caller_.returns;
+    charge(key_, right_.amount);
     pay(state_, right_.debit, right_.credit, right_.amount);
     name_counterparty(state_, right_);
     return {};
@@ -155,6 +191,7 @@ class Operation {
   // True if the operation takes effect.
   bool decide(Verdict verdict) {
     right_.verdict = caller_.suspension ? Verdict::member_suspended : verdict;
+    if (right_.verdict != Verdict::ok && right_.route() != nullptr) right_.credit = 0;
     return right_.verdict == Verdict::ok;
   }
 
@@ -166,12 +203,19 @@ class Operation {
     if (call_.has_reason) return false;
     if (is_ok) {
       call_.trials.push_back({right_.type() == EntryType::hold, right_.debit, right_.credit, right_.amount});
-      try_out(state_, call_.trials.back(), 1);
+      try_out(state_, call_.trials.back(), key_, 1);
     } else {
       call_.has_reason = true;
-      for (const Trial& trial : call_.trials) try_out(state_, trial, -1);
+      for (const Trial& trial : call_.trials) try_out(state_, trial, key_, -1);
     }
     return false;
+  }
+
+  bool has_right(const Rights& rights) const {
+    const EntryType type = given_.type();
+    if (type == EntryType::cancellation) return rights != Rights{false, false, false};
+    if (type == EntryType::capture || type == EntryType::void_hold) return rights.answer;
+    return type == EntryType::opening || type == EntryType::account_state ? rights.accounts : rights.pay;
   }
 
   bool owns(AccountId account) const { return state_.accounts[account].member == caller_.id; }
@@ -211,9 +255,34 @@ class Operation {
     const auto cap = caller_.limits.net_debit_cap;
     if (cap && payee != caller_.id && debt_under_cap() + right_.amount > *cap)
       return Verdict::exceeds_net_debit_cap;
-    if (exceeds_quota) return Verdict::exceeds_quota;
+    const auto limit = key_ != nullptr ? key_->rights.max_paid : std::nullopt;
+    if (exceeds_quota || (limit && key_->paid.value() + right_.amount > *limit))
+      return Verdict::exceeds_quota;
+    if (payee != caller_.id && right_.type() != EntryType::return_payment && state_.listed.contains(payee)) {
+      const Listing& listing = state_.listed.at(payee).listing;
+      if (listing.is_inbox_only && listing.inbox != right_.credit) return Verdict::credit_blocked;
+    }
     if (credit_member.value_or(payee) != payee) return Verdict::wrong_member;
     return judge_credit(right_.credit);
+  }
+
+  Verdict judge_hold(const tail::Hold& hold, std::chrono::seconds timeout) {
+    if (hold.route) return timeout <= limits::max_offer_wait ? judge_route(*hold.route) : Verdict::invalid;
+    if (!is_valid_payment() || timeout < 1s || timeout > limits::max_hold_timeout) return Verdict::invalid;
+    return judge_payment(hold.details.credit_member, caller_.holds >= caller_.limits.max_holds);
+  }
+
+  // Puts the inbox in as the credit account.
+  Verdict judge_route(const PaymentRoute& route) {
+    if (!state_.routes.contains(route.routing)) return Verdict::wrong_member;
+    const ListedMember& payee = state_.listed.at(state_.routes.at(route.routing));
+    if (!payee.has_key(payee_key_of(route.envelope))) return Verdict::wrong_member;
+    if (!state_.listed.at(caller_.id).has_key(payer_key_of(route.envelope))) return Verdict::forbidden;
+    right_.credit = payee.listing.inbox;
+    if (!is_valid_payment()) return Verdict::invalid;
+    const u64 free_holds = caller_.limits.max_holds - std::min(caller_.holds, caller_.limits.max_holds);
+    return judge_payment(std::nullopt, right_.type() == EntryType::hold &&
+                                           state_.open_offers[{caller_.id, payee.member}] >= free_holds);
   }
 
   std::optional<Hold> open_hold(Position position) const {
@@ -225,8 +294,15 @@ class Operation {
   Verdict judge_capture(const tail::Capture& capture, const std::optional<Hold>& hold) const {
     if (!capture.is_whole && right_.amount == 0) return Verdict::invalid;
     if (!hold) return Verdict::no_open_hold;
+    if (state_.is_offer(*hold) != capture.accepted_into.has_value()) return Verdict::forbidden;
+    const AccountId credit = capture.accepted_into.value_or(hold->credit);
+    if (state_.is_offer(*hold)) {
+      if (!owns(hold->credit)) return Verdict::forbidden;
+      if (!state_.accounts.has(credit) || credit == hold->debit) return Verdict::invalid;
+      if (!owns(credit)) return Verdict::forbidden;
+    }
     if (right_.amount > hold->amount) return Verdict::exceeds_pending_amount;
-    return is_debit_blocked(hold->debit) ? Verdict::debit_blocked : judge_credit(hold->credit);
+    return is_debit_blocked(hold->debit) ? Verdict::debit_blocked : judge_credit(credit);
   }
 
   void drop(const Returned& row) {
@@ -271,6 +347,7 @@ class Operation {
   State& state_;
   OpenCall& call_;
   Member& caller_;
+  NamedKey* key_;  // that signed
   const Entry& given_;
   Entry& right_;
 };
@@ -292,7 +369,7 @@ Expected<OpenCall> begin_call(State& state, const Entry& given) {
 }
 
 Expected<> check_atomic(const OpenCall& call, const Entry& right) {
-  if (right.type() != EntryType::transfer && right.type() != EntryType::hold)
+  if ((right.type() != EntryType::transfer && right.type() != EntryType::hold) || right.route() != nullptr)
     return failure("an atomic call has only transfers and holds");
   if (!call.has_failed && right.verdict != Verdict::ok)
     return failure("it should be {}, and so its atomic call should have failed", to_string(right.verdict));
@@ -316,7 +393,9 @@ Expected<> follow_call(State& state, const Entry& given, Entry& right) {
   call.last.id = book.lowest_undecided++;
   right.first = call.last;
   right.first_member = book.member;
-  KEELHOLD_TRY(std::visit(Operation(state, call, state.member(book.member), given, right), right.tail));
+  Operation operation(state, call, state.member(book.member), given, right);
+  KEELHOLD_TRY(operation.check_may_be_made());
+  KEELHOLD_TRY(std::visit(operation, right.tail));
   if (call.last.atomic) KEELHOLD_TRY(check_atomic(call, right));
   if (right.moves_money()) ++state.totals.settled;
   if (right.verdict != Verdict::ok) ++state.totals.declined;

@@ -4,6 +4,14 @@
 namespace keelhold::replay {
 namespace {
 
+bool has_check_digit(RoutingNumber routing) {
+  const std::string digits = fmt::format("{:09}", routing);
+  int sum = 0;
+  for (std::size_t place = 0; place < digits.size(); ++place)
+    sum += (digits[place] - '0') * std::array{3, 7, 1}[place % 3];
+  return routing != 0 && digits.size() == 9 && sum % 10 == 0;
+}
+
 class Command {
  public:
   Command(State& state, const Entry& given, Entry& right) : state_(state), given_(given), right_(right) {}
@@ -19,12 +27,14 @@ class Command {
     return {};
   }
 
-  Expected<> operator()(tail::Funding& /*funding*/) {
+  Expected<> operator()(tail::Funding& funding) {
     copy_amount();
     const AccountId account = right_.credit = given_.credit;
     if (!number(state_.accounts.has(account) && state_.accounts[account].state != AccountState::closed &&
-                right_.amount > 0 && right_.amount <= limits::money - state_.money))
+                right_.amount > 0 && right_.amount <= limits::money - state_.money &&
+                is_of(funding.named_member, account)))
       return {};
+    funding = {};
     right_.first_member = state_.accounts[account].member;
     right_.first_is_payee = true;
     state_.accounts[account].balance += right_.amount;
@@ -34,12 +44,14 @@ class Command {
     return {};
   }
 
-  Expected<> operator()(tail::Defunding& /*defunding*/) {
+  Expected<> operator()(tail::Defunding& defunding) {
     copy_amount();
     const AccountId account = right_.debit = given_.debit;
     if (!number(state_.accounts.has(account) && right_.amount > 0 &&
-                right_.amount <= state_.accounts[account].available()))
+                right_.amount <= state_.accounts[account].available() &&
+                is_of(defunding.named_member, account)))
       return {};
+    defunding = {};
     right_.first_member = state_.accounts[account].member;
     state_.accounts[account].balance -= right_.amount;
     state_.money -= right_.amount;
@@ -59,8 +71,12 @@ class Command {
     const bool is_older_than_stop = std::ranges::any_of(state_.stopped_keys, [&](const StoppedKey& stopped) {
       return stopped.key == admission.key && stopped.position >= right_.amount;
     });
+    const bool widens = is_own && !admission.rights &&
+                        state_.named_key(gateways[admission.gateway].key) != nullptr &&
+                        state_.named_key(admission.key) == nullptr;
+    const std::vector<GatewayId> said_to_share = std::exchange(admission.sharers, {});
     if (!number(state_.has_member(admission.member) && (is_new || is_own) && names_last_stop &&
-                !is_older_than_stop))
+                !is_older_than_stop && !widens))
       return {};
     right_.first_member = admission.member;
     if (is_new) gateways.push_back({.member = admission.member});
@@ -68,6 +84,27 @@ class Command {
     gateway.admitted = true;
     gateway.is_book_closed = gateway.is_stopped = false;
     gateway.key = admission.key;
+    if (admission.rights) name_rights(admission, *admission.rights, said_to_share);
+    return {};
+  }
+
+  Expected<> operator()(tail::Listed& listed) {
+    const Listing& listing = listed.listing;
+    const auto holder = state_.routes.find(listing.routing);
+    if (!number(has_check_digit(listing.routing) &&
+                (holder == state_.routes.end() || holder->second == listed.member) && !listing.name.empty() &&
+                listing.envelope_key != PublicKey{} && state_.accounts.has(listing.inbox) &&
+                is_of(listed.member, listing.inbox) &&
+                state_.accounts[listing.inbox].state != AccountState::closed))
+      return {};
+    right_.first_member = listed.member;
+    ListedMember& member =
+        state_.listed.try_emplace(listed.member, ListedMember{listed.member, listing, listing.envelope_key})
+            .first->second;
+    if (member.listing.envelope_key != listing.envelope_key) member.former_key = member.listing.envelope_key;
+    state_.routes.erase(member.listing.routing);
+    state_.routes[listing.routing] = listed.member;
+    member.listing = listing;
     return {};
   }
 
@@ -133,6 +170,7 @@ class Command {
     if (std::exchange(state_.window_entries, 0) != state_.members.size())
       return failure("a member's totals are missing before it");
     closed.window = state_.open_window++;
+    for (auto& [key, named] : state_.named_keys) named.paid = {};
     if (closed.window - state_.settled_windows > limits::unsettled_windows)
       return failure("too many windows are unsettled");
     return {};
@@ -210,6 +248,26 @@ class Command {
   void copy_amount() {
     right_.amount = given_.amount;
     right_.reference = given_.reference;
+  }
+
+  bool is_of(std::optional<MemberId> member, AccountId account) const {
+    return !member || state_.accounts[account].member == member;
+  }
+
+  // The entry's word is taken for a gateway whose key no entry has shown.
+  void name_rights(tail::Admission& admission, const KeyRights& rights,
+                   const std::vector<GatewayId>& said_to_share) {
+    std::vector<Gateway>& gateways = state_.gateways;
+    for (const GatewayId other : said_to_share) {
+      if (other < gateways.size() && !gateways[other].key) gateways[other].key = admission.key;
+    }
+    for (GatewayId other = 0; other < gateways.size(); ++other) {
+      if (other != admission.gateway && gateways[other].key == admission.key &&
+          admission.sharers.size() < limits::sharers_per_admission)
+        admission.sharers.push_back(other);
+    }
+    NamedKey& named = state_.named_keys[admission.key];
+    named = {admission.key, rights, named.paid};
   }
 
   // Spends the next serial, whether or not the command is valid. True if it is.

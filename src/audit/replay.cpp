@@ -6,6 +6,21 @@
 namespace keelhold {
 namespace {
 
+// The last part of a saved state. One that an audit of version 2 saved lacks it.
+struct SavedTerms {
+  std::vector<replay::ListedMember> listed;
+  std::vector<replay::NamedKey> keys;
+  std::vector<replay::HoldTerms> holds;
+};
+
+template <class Key, class Value>
+std::vector<Value> values_of(const std::map<Key, Value>& map) {
+  std::vector<Value> values;
+  values.reserve(map.size());
+  for (const auto& [key, value] : map) values.push_back(value);
+  return values;
+}
+
 Expected<> compare(const Entry& given, const Entry& right) {
   if (given == right) return {};
   if (given.verdict != right.verdict)
@@ -50,6 +65,7 @@ void Replay::save(Bytes& out) const {
   append_encoded(out, state_.holds.all());
   append_encoded(out, state_.returns.all());
   append_encoded<replay::PlainState>(out, state_);
+  append_encoded(out, SavedTerms{values_of(state_.listed), values_of(state_.named_keys), values_of(state_.hold_terms)});
 }
 
 std::optional<Replay> Replay::restore(codec::Reader& reader) {
@@ -57,9 +73,20 @@ std::optional<Replay> Replay::restore(codec::Reader& reader) {
   replay::State& state = restored.state_;
   std::vector<replay::Hold> holds;
   std::vector<replay::Returned> returns;
-  if (!reader.read(holds) || !reader.read(returns) || !reader.read<replay::PlainState>(state))
+  SavedTerms later;
+  if (!reader.read(holds) || !reader.read(returns) || !reader.read<replay::PlainState>(state) ||
+      (!reader.at_end() && !reader.read(later)))
     return std::nullopt;
   for (const replay::Hold& hold : holds) state.holds.insert(hold);
+  for (const replay::ListedMember& one : later.listed) {
+    state.listed[one.member] = one;
+    state.routes[one.listing.routing] = one.member;
+  }
+  for (const replay::NamedKey& one : later.keys) state.named_keys[one.key] = one;
+  for (const replay::HoldTerms& one : later.holds) state.hold_terms[one.hold] = one;
+  for (const replay::Hold& hold : holds) {
+    if (state.is_offer(hold)) ++state.offers_like(hold);
+  }
   for (const replay::Returned& row : returns) state.returns.insert(row);
   for (std::size_t place = 0; place < state.members.size(); ++place)
     state.member_places[state.members[place].id] = place;
@@ -132,6 +159,7 @@ Expected<Entry> Replay::follow_format3(ByteView bytes) {
   auto given = decode_entry(bytes);
   KEELHOLD_TRY(given);
   if (state_.version < first_ledger_version) KEELHOLD_TRY(begin_format3());
+  if (given->needs_version_3() && state_.version < 3) return failure("only version 3 writes such an entry");
   KEELHOLD_TRY(check_order(*given));
   if (given->first.is_of_call() || given->type() == EntryType::defunding)
     KEELHOLD_TRY(check_none_is_due(state_, given->time));

@@ -80,6 +80,29 @@ struct Member {
   std::vector<tail::Window> unsettled;  // oldest first
 };
 
+struct ListedMember {
+  MemberId member = 0;
+  Listing listing;
+  PublicKey former_key{};
+
+  bool has_key(const PublicKey& key) const { return key == listing.envelope_key || key == former_key; }
+};
+
+// Of a hold that is an offer, or was charged to a key.
+struct HoldTerms {
+  Position hold = 0;
+  bool is_offer = false;
+  WindowNumber window = 0;
+  std::optional<PublicKey> charged_key;
+};
+
+// One whose rights an order has named.
+struct NamedKey {
+  PublicKey key{};
+  KeyRights rights;
+  Sum paid;  // in the open window
+};
+
 struct Hold {
   Position position = 0;
   u64 era = 0;
@@ -198,6 +221,23 @@ struct State : PlainState {
   Rows<Hold> holds;
   Rows<Returned> returns;
   boost::unordered_flat_map<MemberId, std::size_t> member_places;
+  std::map<MemberId, ListedMember> listed;
+  std::map<PublicKey, NamedKey> named_keys;
+  std::map<Position, HoldTerms> hold_terms;
+  boost::unordered_flat_map<RoutingNumber, MemberId> routes;
+  std::map<std::pair<MemberId, MemberId>, u64> open_offers;  // by payer and payee
+
+  // Null if the key has every right.
+  NamedKey* named_key(const std::optional<PublicKey>& key) {
+    const auto found = key ? named_keys.find(*key) : named_keys.end();
+    return found != named_keys.end() ? &found->second : nullptr;
+  }
+  bool is_offer(const Hold& hold) const {
+    return hold_terms.contains(hold.position) && hold_terms.at(hold.position).is_offer;
+  }
+  u64& offers_like(const Hold& hold) {
+    return open_offers[{accounts[hold.debit].member, accounts[hold.credit].member}];
+  }
 
   bool has_member(MemberId id) const { return member_places.contains(id); }
   Member& member(MemberId id) { return members[member_places.at(id)]; }

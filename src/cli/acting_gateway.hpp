@@ -2,15 +2,16 @@
 
 #include "client/client_loop.hpp"
 #include "client/core/gateway.hpp"
-#include "client/core/returns.hpp"
+#include "client/core/payments.hpp"
 #include "client/local_gateways.hpp"
 
 namespace keelhold::cli {
 
 // A gateway with its own loop. Any number of processes may act as it at once.
 struct ActingGateway {
-  ActingGateway(const Cluster& cluster, GatewayId id, const SigningKey& key)
-      : client(cluster, key), gateway(id, key, client.trust(), client.loop(), client.links()) {}
+  ActingGateway(const LocalGateways& local, GatewayId id, const SigningKey& key)
+      : client(local.cluster(), key), gateway(id, key, client.trust(), client.loop(), client.links()),
+        payments(client.loop(), gateway, local.cluster().ledger_id(), local.envelope_keys(client.loop())) {}
 
   // Runs until the read that `begin` makes, with the OnRead that it is given, has been answered.
   template <class Value>
@@ -22,12 +23,13 @@ struct ActingGateway {
   }
 
   // For events, or a statement's lines.
-  ReturnDoubts doubts_about(const auto& entries, Duration timeout) {
-    return *await<ReturnDoubts>([&](auto done) { check_returns(gateway, entries, client.now() + timeout, done); });
+  EntryNotes notes_on(const auto& entries, Duration timeout) {
+    return *await<EntryNotes>([&](auto done) { payments.read_notes(entries, client.now() + timeout, done); });
   }
 
   ClientLoop client;
   Gateway gateway;
+  Payments payments;
 };
 
 }  // namespace keelhold::cli

@@ -1,4 +1,5 @@
 #include "cli/admin_draft.hpp"
+#include "cli/admin_members.hpp"
 #include "cli/admin_orders.hpp"
 #include "cli/admin_propose.hpp"
 #include "cli/admin_seat.hpp"
@@ -122,11 +123,13 @@ Action admin_command(CLI::App& command) {
   };
   add("make-key", "Make a key, and print its public half", make_key_command);
   add("add-member", "Bring an institution in, with no accounts or gateways yet", add_member_command);
+  add("set-member", "List a member's routing number, inbox and envelope key, so that others can pay its customers", set_member_command);
+  add("show-members", "Print each member's status, debt, cap, quotas and listing", show_members_command);
   add("open-accounts", "Open empty accounts under the next free numbers", open_accounts_command);
   add("fund", "Create money in an account", fund_command);
   add("defund", "Take money out of an account, and out of the ledger", defund_command);
   add("set-limits", "Change a member's net debit cap or its quotas", set_limits_command);
-  add("admit-gateway", "Admit a gateway, or give one a new key", admit_gateway_command);
+  add("admit-gateway", "Admit a gateway, or give one a new key or other rights", admit_gateway_command);
   add("revoke-gateway", "Shut a gateway's key out. A stop order, which can be signed in advance",
       revoke_gateway_command);
   add("suspend-member", "Stop all payments from and to a member. A stop order too", suspend_member_command);

@@ -3,6 +3,7 @@
 #include "cli/admin_draft.hpp"
 #include "cli/admin_windows.hpp"
 #include "cli/options.hpp"
+#include "client/core/envelope.hpp"
 #include "client/text_forms.hpp"
 #include "os/clock.hpp"
 #include "os/random.hpp"
@@ -84,6 +85,23 @@ Action order_action(CLI::App& command, void (*describe)(CLI::App&, Kind&)) {
   });
 }
 
+// For a funding or a defunding.
+template <class Kind>
+Action money_action(CLI::App& command, void (*describe)(CLI::App&, Kind&)) {
+  const auto serial = add_serial(command, serial_help);
+  auto action = std::make_shared<Kind>();
+  describe(command, *action);
+  auto member = std::make_shared<std::optional<MemberId>>();
+  add_number(command, "--institution", *member,
+             "Whose the account must be, so that a wrong number does nothing");
+  return motion_action(command, [serial, action, member, &command](
+                                    const Cluster& cluster, const DraftOptions& options, Output& output) {
+    const std::optional<MemberId>& named = *member;
+    return draft_order(command, {*serial, named ? NumberedAction(FundMember{*named, *action}) : *action},
+                       cluster, options, output);
+  });
+}
+
 CLI::Option* add_reference(CLI::App& command, Reference& reference, std::string_view purpose) {
   constexpr std::string_view forms = "up to 16 ASCII characters, or 32 hexadecimal digits";
   const auto parse = [&reference, needs = fmt::format("needs {}", forms)](const std::string& text) {
@@ -103,6 +121,56 @@ void add_random_reference(CLI::App& command, Reference& reference) {
 
 void describe_member(CLI::App& command, AddMember& add) {
   add_number(command, "--institution", add.member, "Its number, which no member has yet")->required();
+}
+
+void describe_listing(CLI::App& command, ListMember& list) {
+  Listing& listing = list.listing;
+  add_number(command, "--institution", list.member, "Whose listing this is. It replaces any earlier one")
+      ->required();
+  const auto take_name = [&listing](const std::string& text) {
+    if (!is_name(text)) throw CLI::ValidationError("--name", "needs 1 to 70 bytes of UTF-8, on one line");
+    listing.name = text;
+  };
+  command.add_option_function<std::string>("--name", take_name, "As other members will see it")->required();
+  const auto take_routing = [&listing](const std::string& text) {
+    const auto routing = parse_routing(text);
+    if (!routing) throw CLI::ValidationError("--routing", "needs nine digits whose check digit is right");
+    listing.routing = *routing;
+  };
+  command.add_option_function<std::string>("--routing", take_routing, "Its routing number")
+      ->type_name("DIGITS")
+      ->required();
+  add_number(command, "--inbox", listing.inbox, "Its account that takes payments by routing number")
+      ->required();
+  const auto take_key = [&listing](const std::string& text) {
+    if (!from_hex(text, listing.envelope_key) || !is_envelope_key(listing.envelope_key))
+      throw CLI::ValidationError("--envelope-key",
+                                 "needs the 64 hexadecimal digits that `keelhold admin make-key` printed");
+  };
+  command
+      .add_option_function<std::string>("--envelope-key", take_key,
+                                        "The public half of the key that opens its envelopes")
+      ->type_name("HEX")
+      ->required();
+  command.add_flag("--inbox-only", listing.is_inbox_only,
+                   "Decline other members' transfers and holds to any other account");
+}
+
+void add_rights(CLI::App& command, std::optional<Rights>& rights, std::optional<Amount>& max_paid) {
+  const auto parse = [&rights](const std::string& text) {
+    const auto named = parse_rights(text);
+    if (!named)
+      throw CLI::ValidationError("--rights", "needs some of read, pay, answer and accounts, as in read,pay");
+    if (!named->read)
+      throw CLI::ValidationError("--rights", "needs `read`, which every key has. Only a token can lack it");
+    rights = named->writes;
+  };
+  CLI::Option* option = command.add_option_function<std::string>(
+      "--rights", parse,
+      "What the key may do, of read,pay,answer,accounts (default: what it could before, or all)");
+  add_number(command, "--max-paid", max_paid,
+             "The most that the key may pay or reserve in one window (default: no limit)")
+      ->needs(option->type_name("LIST"));
 }
 
 void describe_opening(CLI::App& command, OpenAccounts& open) {
@@ -213,16 +281,20 @@ Action add_member_command(CLI::App& command) {
   return order_action(command, describe_member);
 }
 
+Action set_member_command(CLI::App& command) {
+  return order_action(command, describe_listing);
+}
+
 Action open_accounts_command(CLI::App& command) {
   return order_action(command, describe_opening);
 }
 
 Action fund_command(CLI::App& command) {
-  return order_action(command, describe_funding);
+  return money_action(command, describe_funding);
 }
 
 Action defund_command(CLI::App& command) {
-  return order_action(command, describe_defunding);
+  return money_action(command, describe_defunding);
 }
 
 Action admit_gateway_command(CLI::App& command) {
@@ -231,15 +303,25 @@ Action admit_gateway_command(CLI::App& command) {
   describe_admission(command, *admit);
   auto named = std::make_shared<std::optional<Position>>();
   add_stop(command, *named);
+  struct Narrowing {
+    std::optional<Rights> rights;
+    std::optional<Amount> max_paid;
+  };
+  auto narrowing = std::make_shared<Narrowing>();
+  add_rights(command, narrowing->rights, narrowing->max_paid);
+  const auto action_after = [admit, narrowing](Position stop) -> NumberedAction {
+    if (const auto& rights = narrowing->rights)
+      return AdmitWithRights{*admit, stop, {*rights, narrowing->max_paid}};
+    return admission_after(stop, *admit);
+  };
   return motion_action(
       command,
-      [serial, admit, named, &command](const Cluster& cluster, const DraftOptions& options,
-                                       Output& output) -> Expected<Matter> {
+      [serial, admit, named, action_after, &command](const Cluster& cluster, const DraftOptions& options,
+                                                     Output& output) -> Expected<Matter> {
         const bool is_offline = *serial != 0 && !options.motion_file.empty();
         const Expected<Position> stop = *named || is_offline ? named->value_or(no_position)
                                                              : last_stop_of(admit->gateway, cluster, options);
-        if (stop)
-          return draft_order(command, {*serial, admission_after(*stop, *admit)}, cluster, options, output);
+        if (stop) return draft_order(command, {*serial, action_after(*stop)}, cluster, options, output);
         if (*serial == 0) return failure("the order was not sent: {}", stop.error().message);
         output.json["outcome"] = "unknown";
         return failure(

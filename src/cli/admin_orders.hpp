@@ -7,6 +7,7 @@
 namespace keelhold::cli {
 
 Action add_member_command(CLI::App& command);
+Action set_member_command(CLI::App& command);
 Action open_accounts_command(CLI::App& command);
 Action fund_command(CLI::App& command);
 Action defund_command(CLI::App& command);

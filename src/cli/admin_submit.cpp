@@ -2,6 +2,7 @@
 
 #include "admin/gateway_key_check.hpp"
 #include "base/overloaded.hpp"
+#include "cli/admin_members.hpp"
 #include "cli/admin_windows.hpp"
 #include "cli/options.hpp"
 #include "client/text_forms.hpp"
@@ -69,6 +70,16 @@ std::string describe_done(const RaiseVersion& raise, u64 /*value*/) {
   return fmt::format("Raised the ledger to version {}", raise.version);
 }
 
+std::string describe_done(const ListMember& list, u64 /*value*/) {
+  return fmt::format("Listed institution {} under routing number {}", list.member, format_routing(list.listing.routing));
+}
+std::string describe_done(const AdmitWithRights& narrowed, u64 value) {
+  return fmt::format("{}, with the rights {}", describe_done(narrowed.admission, value), format_rights(narrowed.rights.rights));
+}
+std::string describe_done(const FundMember& named, u64 value) {
+  return std::visit([&](const auto& order) { return describe_done(order, value); }, named.order);
+}
+
 std::string describe_invalid(const AddMember& add) {
   return fmt::format("institution {} is a member already, or there are {} members", add.member,
                      limits::members);
@@ -116,7 +127,7 @@ std::string describe_invalid(const AdmitGateway& admit) {
       "{} is neither the next free gateway number nor a gateway of institution {}, or the order does not "
       "name "
       "that gateway's latest stop order. To admit it in spite of a stop, propose it again, without --serial "
-      "or with --stop. A key that was stopped under another number cannot be admitted: make a new one",
+      "or with --stop. A key that was stopped under another number cannot be admitted: make a new one. If the old key had --rights, give those for the new one too",
       admit.gateway, admit.institution);
 }
 
@@ -126,6 +137,19 @@ std::string describe_invalid(const ReadmitGateway& again) {
 
 std::string describe_invalid(const RevokeGateway& revoke) {
   return fmt::format("there is no gateway {}", revoke.gateway);
+}
+
+std::string describe_invalid(const ListMember& list) {
+  return fmt::format("--inbox {} is no open account of institution {}, or another member has routing number {}",
+                     list.listing.inbox, list.member, format_routing(list.listing.routing));
+}
+std::string describe_invalid(const AdmitWithRights& narrowed) {
+  return describe_invalid(narrowed.admission);
+}
+std::string describe_invalid(const FundMember& named) {
+  return std::visit([&](const auto& order) {
+    return fmt::format("account {} is not institution {}'s, or {}", order.account, named.member, describe_invalid(order));
+  }, named.order);
 }
 
 Expected<> report_withdrawal(u64 serial, Position position, Output& output) {
@@ -378,6 +402,8 @@ std::optional<MemberId> member_named_by(const NumberedAction& action) {
   if (const auto* open = std::get_if<OpenAccounts>(&action)) return open->institution;
   if (const auto* admit = admission_in(action)) return admit->institution;
   if (const auto* set = std::get_if<SetLimits>(&action)) return set->member;
+  if (const auto* list = std::get_if<ListMember>(&action)) return list->member;
+  if (const auto* named = std::get_if<FundMember>(&action)) return named->member;
   return std::nullopt;
 }
 
@@ -426,6 +452,7 @@ Expected<> check_order(const Cluster& cluster, const NumberedMotion& order, cons
                        OperatorDesk& desk, Output& output) {
   if (const auto* raise = std::get_if<RaiseVersion>(&order.action))
     return check_version(raise->version, options);
+  KEELHOLD_TRY(check_later_order(order.action, desk));
   const auto* add = std::get_if<AddMember>(&order.action);
   const auto member = member_named_by(order.action);
   if (!member || only_spends_serial(order)) return {};

@@ -6,6 +6,7 @@
 #include "cli/told_ids.hpp"
 #include "client/core/returns.hpp"
 #include "client/default_books.hpp"
+#include "client/text_forms.hpp"
 #include "client/untold_transfer.hpp"
 #include "gateway/entry_json.hpp"
 
@@ -13,8 +14,9 @@ namespace keelhold::cli {
 namespace {
 
 std::string_view noun_for(const CallOperation& operation) {
-  constexpr std::array nouns{"transfer", "hold",    "capture",         "void",
-                             "return",   "opening", "change of state", "cancellation"};
+  constexpr std::array nouns{"transfer", "hold",       "capture",         "void",
+                             "return",   "opening",    "change of state", "cancellation",
+                             "payment",  "acceptance", "rejection"};
   static_assert(nouns.size() == std::variant_size_v<CallOperation>);
   return nouns.at(operation.index());
 }
@@ -24,34 +26,45 @@ std::string success_in_words(const CallOperation& operation, const FilledIn& fil
     return fmt::format("{} {} from account {} to account {}", verb, payment.amount, payment.debit,
                        payment.credit);
   };
-  return std::visit(Overloaded{
-                        [&](const MakeTransfer& transfer) { return money("Moved", transfer); },
-                        [&](const PlaceHold& hold) { return money("Reserved a payment of", hold.transfer); },
-                        [&](const CaptureHold& /*capture*/) { return money("Moved", filled_in); },
-                        [&](const VoidHold& /*hold*/) {
-                          return fmt::format("Freed {} in account {}", filled_in.amount, filled_in.debit);
-                        },
-                        [&](const ReturnPayment& back) { return money("Returned", back); },
-                        [&](const OpenOwnAccounts& opening) {
-                          if (opening.count == 1) return fmt::format("Opened account {}", filled_in.credit);
-                          return fmt::format("Opened accounts {} to {}", filled_in.credit,
-                                             filled_in.credit + opening.count - 1);
-                        },
-                        [](const SetAccountState& change) {
-                          return fmt::format("Set account {} to {}", change.account, to_string(change.state));
-                        },
-                        [](const CancelKey& /*cancel*/) {
-                          return std::string("Cancelled: nothing has moved under that id, and nothing will");
-                        },
-                    },
-                    operation);
+  return std::visit(
+      Overloaded{
+          [&](const MakeTransfer& transfer) { return money("Moved", transfer); },
+          [&](const PlaceHold& hold) { return money("Reserved a payment of", hold.transfer); },
+          [&](const CaptureHold& /*capture*/) { return money("Moved", filled_in); },
+          [&](const VoidHold& /*hold*/) {
+            return fmt::format("Freed {} in account {}", filled_in.amount, filled_in.debit);
+          },
+          [&](const ReturnPayment& back) { return money("Returned", back); },
+          [&](const OpenOwnAccounts& opening) {
+            if (opening.count == 1) return fmt::format("Opened account {}", filled_in.credit);
+            return fmt::format("Opened accounts {} to {}", filled_in.credit,
+                               filled_in.credit + opening.count - 1);
+          },
+          [](const SetAccountState& change) {
+            return fmt::format("Set account {} to {}", change.account, to_string(change.state));
+          },
+          [](const CancelKey& /*cancel*/) {
+            return std::string("Cancelled: nothing has moved under that id, and nothing will");
+          },
+          [](const MakePayment& payment) {
+            return fmt::format("Paid {} from account {} to routing number {}", payment.amount, payment.debit,
+                               format_routing(payment.routing));
+          },
+          [&](const AcceptOffer& /*acceptance*/) { return money("Moved", filled_in); },
+          [](const RejectOffer& rejection) { return fmt::format("Rejected offer {}", rejection.offer); },
+      },
+      operation);
+}
+
+std::string_view outcome_after(const StatementLine& end_of_offer) {
+  return end_of_offer.entry.moves_money() ? "ok" : status_after(end_of_offer);
 }
 
 // One run of the command.
 class CallRun {
  public:
   CallRun(const LocalGateways& local, ActingGateway& acting, BookId book, CallOperation operation,
-          UntoldTransfer untold, Duration timeout, Output& output)
+          const Parties& parties, UntoldTransfer untold, Duration timeout, Output& output)
       : local_(local),
         acting_(acting),
         book_(book),
@@ -59,12 +72,15 @@ class CallRun {
         untold_(std::make_shared<UntoldTransfer>(std::move(untold))),
         timeout_(timeout),
         deadline_(acting.client.now() + timeout),
-        output_(output) {}
+        output_(output) {
+    if (const auto* payment = std::get_if<MakePayment>(&operation_)) order_ = {*payment, parties};
+  }
 
   Expected<> pay(const std::optional<std::string>& given_key, bool is_book_named);
   Expected<> ask_about(const std::string& name, const TransferName& told);
 
  private:
+  Expected<> prepare(const std::string& key);
   Expected<> check_is_default_book(const std::string& key);
   Expected<> refuse_to_repeat(const std::string& key, const PayAnswer& answer);
   Expected<> refuse_to_repeat_old_run(const OldRuns& runs);
@@ -79,12 +95,17 @@ class CallRun {
   void describe(const std::string& name, std::string_view outcome);
   Expected<> report_unknown(const std::string& name, std::string_view why);
   Expected<> report(const CallResult& result);
+  bool is_open_offer(const CallResult& result) const {
+    return order_ && order_->payment.wait_seconds > 0 && result.verdict == Verdict::ok;
+  }
+  std::optional<StatementLine> await_end(const CallResult& result);
   std::string reason_for(PayStatus status) const;
 
   const LocalGateways& local_;
   ActingGateway& acting_;
   BookId book_;
   CallOperation operation_;
+  std::optional<PaymentOrder> order_;  // if that is a payment, before it was sealed
   std::shared_ptr<UntoldTransfer> untold_;
   Duration timeout_;
   Time deadline_;
@@ -95,7 +116,7 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key, bool is_boo
   const auto noted = untold_->key();
   if (!given_key) KEELHOLD_TRY(noted);
   const std::optional<std::string> known_key = given_key ? given_key : *noted;
-  auto& [client, gateway] = acting_;
+  auto& [client, gateway, payments] = acting_;
   BookPayer& payer = gateway.open_book({.book = book_,
                                         .reach = max_key_lead,
                                         .has_only_new_keys = !known_key,
@@ -114,6 +135,7 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key, bool is_boo
     KEELHOLD_TRY(given_key ? runs->check_is_new(*given_key) : refuse_to_repeat_old_run(*runs));
   }
   const std::string key = known_key.value_or(new_dated_key(client.loop()));
+  KEELHOLD_TRY(prepare(key));
   if (!known_key) KEELHOLD_TRY(untold_->note(key));
   PayAnswer answer;
   bool is_answered = false;
@@ -126,8 +148,15 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key, bool is_boo
         acting_.gateway, [&] { return is_answered; }, std::exchange(deadline_, deadline_ + timeout_));
   });
 
+  if (order_) payments.reconcile(*order_, operation_, answer);
   const bool is_verdict = is_final(answer.status) && answer.status != PayStatus::other_form;
-  if (is_verdict && (!given_key || is_noted)) forget_once_told();
+  // A key that this run drew and the ledger turned away has never been used.
+  const bool is_unused = !known_key && answer.status == PayStatus::no_right;
+  if ((is_verdict && (!given_key || is_noted)) || is_unused) forget_once_told();
+  if (answer.status == PayStatus::no_right && (given_key || is_unused)) {
+    describe(key, "no_right");
+    return failure("this run did nothing: {}", reason_for(answer.status));
+  }
   if (known_key && !given_key) return refuse_to_repeat(key, answer);
   const bool cancels = std::holds_alternative<CancelKey>(operation_);
   if (answer.status == (cancels ? PayStatus::discarded : PayStatus::decided)) return report(answer.result);
@@ -151,6 +180,36 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key, bool is_boo
     return failure("id {} was cancelled: it moved nothing and never will", key);
   }
   return report_unknown(key, reason_for(answer.status));
+}
+
+// What version 3 adds takes a member that is listed, and a payment takes an envelope.
+Expected<> CallRun::prepare(const std::string& key) {
+  if (!needs_version_3(operation_)) return {};
+  auto ready = acting_.await<std::monostate>(
+      [&](auto done) { acting_.payments.directory().check_listed(deadline_, std::move(done)); });
+  if (ready && order_) {
+    const KeyDigest call = key_digest(local_.cluster().ledger_id(), book_, key);
+    ready = acting_
+                .await<MakePayment>(
+                    [&](auto done) { acting_.payments.seal(*order_, call, deadline_, std::move(done)); })
+                .map([this](MakePayment sealed) {
+                  operation_ = std::move(sealed);
+                  return std::monostate{};
+                });
+  }
+  if (!ready) return failure("this run sent nothing: {}", explain(ready.error(), acting_.gateway));
+  return {};
+}
+
+// Until an offer's end has been told, an equal run must not make another.
+std::optional<StatementLine> CallRun::await_end(const CallResult& result) {
+  const auto end = acting_.await<StatementLine>([&](auto done) {
+    acting_.payments.offers().await_end(
+        result.position, acting_.client.now() + limits::max_offer_wait + timeout_, std::move(done));
+  });
+  if (end) return *end;
+  output_.on_delivered = [] { return Expected<>{}; };
+  return std::nullopt;
 }
 
 // HTTP keeps a key that comes with no book in the default one, and the commands keep it in their gateway's.
@@ -183,6 +242,10 @@ Expected<> CallRun::check_is_default_book(const std::string& key) {
 }
 
 Expected<> CallRun::refuse_to_repeat(const std::string& key, const PayAnswer& answer) {
+  if (answer.status == PayStatus::decided && is_open_offer(answer.result)) {
+    const auto end = await_end(answer.result);
+    return report_earlier(std::to_string(answer.result.id), end ? outcome_after(*end) : "unknown");
+  }
   if (answer.status == PayStatus::decided)
     return report_earlier(std::to_string(answer.result.id), to_string(answer.result.verdict));
   if (answer.status == PayStatus::other_contents) return report_earlier(key, "id_conflict");
@@ -260,7 +323,9 @@ Expected<> CallRun::ask_about(const std::string& name, const TransferName& told)
       return report({.id = told.number, .position = found->position, .verdict = verdict_of(old->outcome)});
     }
   } else if (const auto entry = decode_view(std::get<EntryView>(found->entry))) {
-    if (operation_of(*entry) == operation_) {
+    const auto recorded = operation_of(*entry);
+    if (recorded && (order_ ? acting_.payments.is_same(*order_, *recorded) : recorded == operation_)) {
+      operation_ = *recorded;
       const Digest& ledger = acting_.client.trust().cluster().ledger_id();
       const auto noted = untold_->key().value_or(std::nullopt);
       if (noted && key_digest(ledger, book_, *noted) == entry->first.key) forget_once_told();
@@ -290,8 +355,26 @@ Expected<> CallRun::report_unknown(const std::string& name, std::string_view why
 }
 
 Expected<> CallRun::report(const CallResult& result) {
-  describe(std::to_string(result.id), to_string(result.verdict));
-  output_.json.update(as_in_http([&](JsonObject& json) { add_verdict(json, operation_, result, 0); }));
+  const std::string name = std::to_string(result.id);
+  const auto end = is_open_offer(result) ? await_end(result) : std::nullopt;
+  if (is_open_offer(result) && !end) return report_unknown(name, reason_for(PayStatus::unknown));
+  describe(name, end ? outcome_after(*end) : to_string(result.verdict));
+  output_.json.update(as_in_http([&](JsonObject& json) {
+    add_verdict(json, operation_, result, 0);
+    add_parties(json, acting_.payments, operation_);
+    if (end) add_end_of_offer(json, *end);
+  }));
+  if (end && !end->entry.moves_money()) {
+    const bool has_code = output_.json.contains("code");
+    return failure("{}{}, so nothing moved (id {}, journal position {})", status_after(*end),
+                   has_code ? " as " + output_.json["code"].get<std::string>() : "", result.id,
+                   result.position);
+  }
+  if (order_ && result.verdict == Verdict::wrong_member) {
+    return failure(
+        "declined: wrong_member, since no member has routing number {} (id {}, journal position {})",
+        format_routing(order_->payment.routing), result.id, result.position);
+  }
   if (result.time == Time{}) output_.json.erase("time");  // of format 1
   if (result.verdict != Verdict::ok) {
     return failure("declined: {} (id {}, journal position {})", to_string(result.verdict), result.id,
@@ -306,6 +389,9 @@ Expected<> CallRun::report(const CallResult& result) {
 std::string CallRun::reason_for(PayStatus status) const {
   if (status == PayStatus::dated_ahead) return "the id's date is over a minute ahead of a clock";
   if (status == PayStatus::wrong_book) return fmt::format("this member has no open book {}", book_);
+  if (status == PayStatus::no_right)
+    return fmt::format("the key of gateway {} lacks the right `{}`", acting_.gateway.id(),
+                       right_needed_for(operation_));
   const bool is_refused = status == PayStatus::not_admitted;
   return explain(is_refused ? ReadError::not_admitted : ReadError::unavailable, acting_.gateway);
 }
@@ -342,9 +428,13 @@ Expected<> make_call(const CallOptions& options, AccountId account, CallOperatio
   if (auto* back = std::get_if<ReturnPayment>(&operation))
     KEELHOLD_TRY(complete(*back, **acting, options.timeout()));
   const BookId book = options.book.value_or((*acting)->gateway.id());
-  auto untold = UntoldTransfer::lock(local->state_directory(), book, operation, options.timeout());
+  // An envelope is sealed under the call's key, so its contents stand in for it here.
+  CallOperation contents = operation;
+  if (auto* payment = std::get_if<MakePayment>(&contents)) payment->envelope = encode(options.parties);
+  auto untold = UntoldTransfer::lock(local->state_directory(), book, contents, options.timeout());
   KEELHOLD_TRY(untold);
-  CallRun run(*local, **acting, book, std::move(operation), std::move(*untold), options.timeout(), output);
+  CallRun run(*local, **acting, book, std::move(operation), options.parties, std::move(*untold),
+              options.timeout(), output);
   return told ? run.ask_about(name, *told) : run.pay(options.id, options.book.has_value());
 }
 

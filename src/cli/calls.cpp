@@ -34,14 +34,22 @@ void add_remittance(CLI::App& command, std::string& text) {
              "up to 140 characters, which can never be erased");
 }
 
+void add_end_to_end_id(CLI::App& command, std::string& text) {
+  add_parsed(command, "--end-to-end-id", text, checked_text<is_end_to_end_id>, "up to 35 ASCII characters");
+}
+
+void add_code(CLI::App& command, ReturnCode& code) {
+  add_parsed(command, "--code", code, parse_return_code, "four capital letters or digits, such as AC04")
+      ->required();
+}
+
 void add_transfer(CLI::App& command, MakeTransfer& transfer) {
   add_number(command, "from,--from,--debit", transfer.debit, "The account to debit")->required();
   add_number(command, "to,--to,--credit", transfer.credit, "The account to credit")->required();
   add_number(command, "amount,--amount", transfer.amount, "In minor units")->required();
   add_reference(command, transfer.reference);
   add_remittance(command, transfer.details.remittance);
-  add_parsed(command, "--end-to-end-id", transfer.details.end_to_end_id, checked_text<is_end_to_end_id>,
-             "up to 35 ASCII characters");
+  add_end_to_end_id(command, transfer.details.end_to_end_id);
   add_number(command, "--credit-member", transfer.details.credit_member, "Whose the credit account must be");
 }
 
@@ -52,8 +60,8 @@ void add_position(CLI::App& command, Position& position) {
 // `account` lies in the operation. With none, --gateway is required.
 template <class Operation>
 Action calling(CLI::App& command, const std::shared_ptr<Operation>& operation,
-               const AccountId* account = nullptr) {
-  auto options = std::make_shared<CallOptions>();
+               const AccountId* account = nullptr,
+               const std::shared_ptr<CallOptions>& options = std::make_shared<CallOptions>()) {
   command.add_option_function<std::string>(
       "--id", [options](const std::string& id) { options->id = id; },
       "Ask again about an earlier run, by its id as it was told and with the same contents. Or name a new "
@@ -74,6 +82,57 @@ Action transfer_command(CLI::App& command) {
   const auto transfer = std::make_shared<MakeTransfer>();
   add_transfer(command, *transfer);
   return calling(command, transfer, &transfer->debit);
+}
+
+Action pay_command(CLI::App& command) {
+  const auto payment = std::make_shared<MakePayment>();
+  const auto options = std::make_shared<CallOptions>();
+  Parties& parties = options->parties;
+  add_number(command, "from,--from,--debit", payment->debit, "The account to debit")->required();
+  const auto take_payee = [payment, &parties](const std::string& text) {
+    const std::size_t colon = std::min(text.find(':'), text.size());
+    const auto routing = parse_routing(text.substr(0, colon));
+    if (!routing)
+      throw CLI::ValidationError(
+          "to needs a routing number of nine digits whose check digit is right, as in 231380104:0012345");
+    payment->routing = *routing;
+    parties.creditor.account = text.substr(std::min(colon + 1, text.size()));
+    if (parties.creditor.account.empty() || !is_customer_account(parties.creditor.account))
+      throw CLI::ValidationError("to needs an account of 1 to 34 ASCII characters, as in 231380104:0012345");
+  };
+  command.add_option_function<std::string>("to,--to", take_payee, "The customer to pay")
+      ->type_name("ROUTING:ACCOUNT")
+      ->required();
+  add_number(command, "amount,--amount", payment->amount, "In minor units")->required();
+  add_number(command, "--wait", payment->wait_seconds,
+             "Make it an offer, which the payee's member has this many seconds to accept")
+      ->check(CLI::Range(1U, static_cast<unsigned>(limits::max_offer_wait.count())));
+  add_parsed(command, "--name", parties.creditor.name, checked_text<is_name>,
+             "the payee's name, in up to 70 bytes");
+  add_parsed(command, "--debtor-name", parties.debtor.name, checked_text<is_name>,
+             "the payer's name, in up to 70 bytes");
+  add_parsed(command, "--debtor-account", parties.debtor.account, checked_text<is_customer_account>,
+             "the payer's account number, in up to 34 ASCII characters");
+  add_reference(command, payment->reference);
+  add_parsed(command, "--remittance", payment->remittance, checked_text<is_routed_remittance>,
+             "up to 140 characters and 420 bytes, which can never be erased");
+  add_end_to_end_id(command, payment->end_to_end_id);
+  return calling(command, payment, &payment->debit, options);
+}
+
+Action accept_command(CLI::App& command) {
+  const auto acceptance = std::make_shared<AcceptOffer>();
+  add_position(command, acceptance->offer);
+  add_number(command, "--credit", acceptance->credit, "The member's account that takes the money")
+      ->required();
+  return calling(command, acceptance, &acceptance->credit);
+}
+
+Action reject_command(CLI::App& command) {
+  const auto rejection = std::make_shared<RejectOffer>();
+  add_position(command, rejection->offer);
+  add_code(command, rejection->code);
+  return calling(command, rejection);
 }
 
 Action hold_command(CLI::App& command) {
@@ -102,9 +161,7 @@ Action return_command(CLI::App& command) {
   const auto back = std::make_shared<ReturnPayment>();
   add_position(command, back->details.original);
   add_number(command, "--amount", back->amount, "In minor units")->required();
-  add_parsed(command, "--code", back->details.code, parse_return_code,
-             "four capital letters or digits, such as AC04")
-      ->required();
+  add_code(command, back->details.code);
   add_reference(command, back->reference);
   add_remittance(command, back->details.remittance);
   return calling(command, back);

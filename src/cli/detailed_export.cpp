@@ -51,21 +51,29 @@ std::string text_cell(std::string_view text) {
 
 // The cells that depend on an entry's type. Visit its tail with this.
 struct TypedCells {
-  void operator()(const tail::Transfer& transfer) { take_payment(transfer.details); }
+  void operator()(const tail::Transfer& transfer) {
+    take_payment(transfer.details);
+    take_route(transfer.route);
+  }
 
   void operator()(const tail::Hold& hold) {
     take_payment(hold.details);
+    take_route(hold.route);
     add("timeout", hold.timeout_seconds);
     if (is_ok()) add("expires_at", exact_time(hold.expires_at));
   }
 
   void operator()(const tail::Capture& capture) {
     take_end_of(capture.hold);
+    if (capture.accepted_into) add("accepted_into", *capture.accepted_into);
     if (capture.is_whole) return add("whole", true);
     amount = entry.amount;
   }
 
-  void operator()(const tail::Void& voided) { take_end_of(voided.hold); }
+  void operator()(const tail::Void& voided) {
+    take_end_of(voided.hold);
+    if (const auto& code = voided.rejected_as) add("code", std::string(code->begin(), code->end()));
+  }
   void operator()(const tail::Expiry& expiry) { take_end_of(expiry.hold); }
 
   void operator()(const tail::Return& returned) {
@@ -91,12 +99,14 @@ struct TypedCells {
   void operator()(const tail::Cancellation& /*cancellation*/) {}
   void operator()(const tail::VoidIds& /*run*/) { amount = entry.amount; }
 
-  void operator()(const tail::Funding& /*funding*/) {
+  void operator()(const tail::Funding& funding) {
+    if (funding.named_member) add("expected_member", *funding.named_member);
     credit = entry.credit;
     amount = entry.amount;
   }
 
-  void operator()(const tail::Defunding& /*defunding*/) {
+  void operator()(const tail::Defunding& defunding) {
+    if (defunding.named_member) add("expected_member", *defunding.named_member);
     debit = entry.debit;
     amount = entry.amount;
   }
@@ -106,6 +116,19 @@ struct TypedCells {
     add("gateway", admission.gateway);
     add("public_key", to_hex(admission.key));
     take_named_stop();
+    if (!admission.rights) return;
+    add("rights", format_rights(admission.rights->rights, "+"));
+    if (const auto limit = admission.rights->max_paid) add("max_paid", *limit);
+    if (!admission.sharers.empty()) add("sharers", fmt::to_string(fmt::join(admission.sharers, "+")));
+  }
+
+  void operator()(const tail::Listed& listed) {
+    member = listed.member;
+    credit = listed.listing.inbox;
+    texts.remittance = listed.listing.name;
+    add("routing", format_routing(listed.listing.routing));
+    add("public_key", to_hex(listed.listing.envelope_key));
+    if (listed.listing.is_inbox_only) add("inbox_only", true);
   }
 
   void operator()(const tail::Revocation& revocation) {
@@ -172,6 +195,14 @@ struct TypedCells {
     amount = entry.amount;
     texts = sent;
     if (sent.credit_member) add("expected_member", *sent.credit_member);
+  }
+
+  void take_route(const std::optional<PaymentRoute>& route) {
+    if (!route) return;
+    if (!is_ok()) credit.reset();
+    add("routing", format_routing(route->routing));
+    add("payer_key", to_hex(payer_key_of(route->envelope)));
+    add("payee_key", to_hex(payee_key_of(route->envelope)));
   }
 
   void take_named_stop() {

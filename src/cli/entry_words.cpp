@@ -24,13 +24,46 @@ std::optional<std::string> notice_of(const Entry& entry) {
     return fmt::format("a change of account {} to {}", entry.credit, to_string(change->state));
   if (const auto* capture = std::get_if<tail::Capture>(&entry.tail))
     return fmt::format("a capture of hold {}", capture->hold);
-  if (const auto* voided = std::get_if<tail::Void>(&entry.tail))
+  if (const auto* voided = std::get_if<tail::Void>(&entry.tail)) {
+    if (const auto& code = voided->rejected_as)
+      return fmt::format("a rejection of offer {} as {}", voided->hold,
+                         std::string(code->begin(), code->end()));
     return fmt::format("a void of hold {}", voided->hold);
+  }
+  if (const auto* listed = std::get_if<tail::Listed>(&entry.tail)) {
+    return fmt::format("the listing of routing number {} with inbox {}",
+                       format_routing(listed->listing.routing), listed->listing.inbox);
+  }
   if (const auto* expiry = std::get_if<tail::Expiry>(&entry.tail))
     return fmt::format("the expiry of hold {}", expiry->hold);
   if (const auto* window = std::get_if<tail::Window>(&entry.tail))
     return fmt::format("the close of window {} ({})", window->window, in_words(window->totals));
   return std::nullopt;
+}
+
+std::string in_words(const Party& party) {
+  return fmt::format("account {:?}{}", party.account,
+                     party.name.empty() ? "" : fmt::format(" of {:?}", party.name));
+}
+
+std::string in_words(const EntryNotes::Payment& payment) {
+  const std::optional<Parties>& parties = payment.parties;
+  if (!parties) return payment.sent.envelope.empty() ? "" : " Its envelope does not open.";
+  return fmt::format(" It is for {}{}.", in_words(parties->creditor),
+                     parties->debtor == Party{} ? "" : ", from " + in_words(parties->debtor));
+}
+
+// A payment by routing number has no credit account if it was declined.
+std::string payee_of(const Entry& entry) {
+  const PaymentRoute* route = entry.route();
+  if (route == nullptr) return fmt::format("account {}", entry.credit);
+  return fmt::format("routing number {}{}", format_routing(route->routing),
+                     entry.verdict == Verdict::ok ? fmt::format(", inbox {}", entry.credit) : "");
+}
+
+std::string kind_of(const Entry& entry) {
+  if (entry.type() == EntryType::transfer) return "";
+  return entry.route() != nullptr ? "an offer of " : fmt::format("a {} of ", to_string(entry.type()));
 }
 
 }  // namespace
@@ -47,16 +80,20 @@ std::string in_words(const WindowTotals& totals) {
                      totals.net(), totals.funded.value(), totals.defunded.value());
 }
 
-std::string in_words(MemberId member, const PageEntry& event, const ReturnDoubts& doubts) {
+std::string in_words(MemberId member, const PageEntry& event, const EntryNotes& notes) {
   auto entry = decode_view(event.view);
   std::string note;
-  if (const auto doubt = doubts.find(event.position); entry && doubt != doubts.end()) {
+  if (const auto doubt = notes.doubts.find(event.position); entry && doubt != notes.doubts.end()) {
     const Position original = std::get<tail::Return>(entry->tail).details.original;
     const bool is_false = doubt->second == ReturnDoubt::false_claim;
     note = fmt::format(" Its claim to return position {} {}.", original,
                        is_false ? "is false" : "could not be checked");
     if (is_false) entry->tail = tail::Transfer{};
   }
+  if (const auto found = notes.payments.find(event.position); found != notes.payments.end() && found->second)
+    note = in_words(*found->second);
+  if (entry && entry->type() == EntryType::hold && entry->route() != nullptr && entry->verdict == Verdict::ok)
+    note += fmt::format(" It is offer {}.", event.position);
   return fmt::format("{}  {}  {}{}", to_string(cursor_after(event, member)),
                      format_time(event.view.head.time),
                      entry ? in_words(*entry) : "An entry that only a later release can read.", note);
@@ -79,9 +116,8 @@ std::string in_words(const Entry& entry) {
   }
   const bool is_by_sibling = shows_id(entry) && entry.first.signer != entry.first.book;
   const std::string what =
-      fmt::format("{}{} from account {} to account {} ({}{}reference \"{}\")",
-                  type == EntryType::transfer ? "" : fmt::format("a {} of ", to_string(type)), entry.amount,
-                  entry.debit, entry.credit,
+      fmt::format("{}{} from account {} to {} ({}{}reference \"{}\")", kind_of(entry), entry.amount,
+                  entry.debit, payee_of(entry),
                   shows_id(entry) ? fmt::format("gateway {}, id {}, ", entry.first.book, entry.first.id) : "",
                   is_by_sibling ? fmt::format("signed by gateway {}, ", entry.first.signer) : "",
                   format_reference(entry.reference));

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "client/core/returns.hpp"
+#include "client/core/payments.hpp"
 #include "gateway/json.hpp"
 #include "protocol/feed.hpp"
 
@@ -16,7 +16,7 @@ nlohmann::ordered_json as_in_http(const std::function<void(JsonObject&)>& add);
 // One line. It begins with "Settled" only if money moved from one account to another.
 std::string in_words(const Entry& entry);
 // With its cursor and time.
-std::string in_words(MemberId member, const PageEntry& event, const ReturnDoubts& doubts);
+std::string in_words(MemberId member, const PageEntry& event, const EntryNotes& notes);
 std::string in_words(const WindowTotals& totals);
 
 }  // namespace keelhold::cli

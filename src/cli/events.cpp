@@ -19,22 +19,22 @@ struct EventsOptions : GatewayOptions {
 };
 
 // As `GET /v1/events` has it, and with the cursor after it.
-std::string as_json(MemberId member, const PageEntry& event, const ReturnDoubts& doubts) {
+std::string as_json(MemberId member, const PageEntry& event, const EntryNotes& notes) {
   JsonObject json = new_json_object();
   add_event(json, member, event);
-  add_doubt(json, event.position, doubts);
+  add_notes(json, event.position, notes);
   json["cursor"] = to_string(cursor_after(event, member));
   return boost::json::serialize(json);
 }
 
 void show(const EventsOptions& options, MemberId member, std::span<const PageEntry> events,
-          const ReturnDoubts& doubts, Output& output) {
+          const EntryNotes& notes, Output& output) {
   std::vector<std::string> lines;
   for (const PageEntry& event : events) {
     if (output.as_json) {
-      output.json["events"].push_back(nlohmann::ordered_json::parse(as_json(member, event, doubts)));
+      output.json["events"].push_back(nlohmann::ordered_json::parse(as_json(member, event, notes)));
     } else {
-      lines.push_back(options.as_lines ? as_json(member, event, doubts) : in_words(member, event, doubts));
+      lines.push_back(options.as_lines ? as_json(member, event, notes) : in_words(member, event, notes));
     }
   }
   if (!lines.empty()) output.say("{}", fmt::join(lines, "\n"));
@@ -71,7 +71,7 @@ Expected<> run(const EventsOptions& options, Output& output) {
       continue;
     }
     show(options, gateway.member().value_or(0), page->entries,
-         (*acting)->doubts_about(page->entries, options.timeout()), output);
+         (*acting)->notes_on(page->entries, options.timeout()), output);
     KEELHOLD_TRY(Output::check_written());
     *cursor = page->next;
     output.json["next_after"] = to_string(*cursor);

@@ -6,7 +6,7 @@ namespace keelhold::cli {
 namespace {
 
 Expected<std::unique_ptr<ActingGateway>> act_as(const LocalGateways& local, GatewayId id) {
-  return local.key(id).map([&](const SigningKey& key) { return std::make_unique<ActingGateway>(local.cluster(), id, key); });
+  return local.key(id).map([&](const SigningKey& key) { return std::make_unique<ActingGateway>(local, id, key); });
 }
 
 // Only the first accounts' numbers tell whose they are. Of a later one, each member is asked in turn.
@@ -89,6 +89,12 @@ std::string explain(ReadError error, const Gateway& gateway) {
       return fmt::format("the journal has no such entry for gateway {}", gateway.id());
     case ReadError::cursor_lost:
       return "the feed does not have that cursor";
+    case ReadError::too_early:
+      return "that takes version 3 of the ledger, which is at 2: its operators raise it with `keelhold admin raise-version`";
+    case ReadError::not_listed:
+      return "this member has no routing number: its operators list it with `keelhold admin set-member`";
+    case ReadError::no_envelope_key:
+      return "the folder envelope-keys in --dir lacks the key that `keelhold members` shows for this member";
   }
   return gateway.trouble();
 }
@@ -135,8 +141,8 @@ Expected<AccountReading> read_account(const GatewayOptions& options, AccountId a
   if (reply->reserved != 0) output.say("Holds reserve {} of that.", reply->reserved);
   if (reply->state != AccountState::active) output.say("Its state is {}.", to_string(reply->state));
   // Only the JSON tells a return from a transfer.
-  ReturnDoubts doubts = output.as_json ? (*acting)->doubts_about(reply->lines, options.timeout()) : ReturnDoubts();
-  return AccountReading{std::move(*reply), std::move(doubts)};
+  EntryNotes notes = output.as_json ? (*acting)->notes_on(reply->lines, options.timeout()) : EntryNotes();
+  return AccountReading{std::move(*reply), std::move(notes)};
 }
 
 }  // namespace keelhold::cli

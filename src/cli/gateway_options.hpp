@@ -29,7 +29,7 @@ Expected<MemberReading> read_member(ActingGateway& acting, Duration timeout);
 
 struct AccountReading {
   AccountReply reply;
-  ReturnDoubts doubts;  // about its lines
+  EntryNotes notes;  // on its lines
 };
 
 // Fails unless the account could be read.

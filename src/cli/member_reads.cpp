@@ -1,7 +1,8 @@
-// `member`, `window` and `entry`. With --json each prints what its path under /v1 does.
+// `member`, `members`, `rights`, `window` and `entry`. With --json each prints what its path under /v1 does.
 
 #include "cli/entry_words.hpp"
 #include "cli/gateway_options.hpp"
+#include "client/text_forms.hpp"
 #include "gateway/clearing_reads.hpp"
 #include "gateway/entry_json.hpp"
 
@@ -28,6 +29,39 @@ Expected<> show_member(const MemberOptions& options, ActingGateway& acting, Outp
   return {};
 }
 
+Expected<> show_members(const MemberOptions& options, ActingGateway& acting, Output& output) {
+  const auto listed = acting.await<std::vector<ListingReading>>([&](auto done) {
+    acting.payments.directory().read_all(acting.client.now() + options.timeout(), std::move(done));
+  });
+  if (!listed) return failure("cannot read the members: {}", explain(listed.error(), acting.gateway));
+  output.json["members"] = nlohmann::ordered_json::array();
+  if (listed->empty()) output.say("No member is listed yet.");
+  for (const ListingReading& one : *listed) {
+    output.json["members"].push_back(
+        as_in_http([&](JsonObject& json) { add_listing(json, one.member, one.listing); }));
+    output.say("{}  member {:<6} {}  {}", format_routing(one.listing.routing), one.member,
+               to_hex(one.listing.envelope_key), one.listing.name);
+  }
+  return {};
+}
+
+Expected<> show_rights(const MemberOptions& options, ActingGateway& acting, Output& output) {
+  const auto reading = acting.await<RightsReading>([&](auto done) {
+    read_rights(acting.gateway, acting.client.now() + options.timeout(), std::move(done));
+  });
+  if (!reading) return failure("cannot read the rights: {}", explain(reading.error(), acting.gateway));
+  output.json = as_in_http([&](JsonObject& json) {
+    json.emplace("gateway", acting.gateway.id());
+    add_rights(json, *reading);
+  });
+  output.say("The key of gateway {} has the rights {}.", acting.gateway.id(),
+             format_rights(reading->key.rights, ", "));
+  if (const auto limit = reading->key.max_paid)
+    output.say("It may pay or reserve {} in a window, and has used {} in this one.", *limit,
+               reading->paid.value());
+  return {};
+}
+
 Expected<> show_window(const MemberOptions& options, ActingGateway& acting, Output& output) {
   const auto window = acting.await<WindowReading>([&](auto done) {
     read_window(acting.gateway, options.number, acting.client.now() + options.timeout(), std::move(done));
@@ -47,12 +81,12 @@ Expected<> show_entry(const MemberOptions& options, ActingGateway& acting, Outpu
   if (!event)
     return failure("cannot read position {}: {}", options.number, explain(event.error(), acting.gateway));
   const MemberId member = acting.gateway.member().value();
-  const ReturnDoubts doubts = acting.doubts_about(std::span(&*event, 1), options.timeout());
+  const EntryNotes notes = acting.notes_on(std::span(&*event, 1), options.timeout());
   output.json = as_in_http([&](JsonObject& json) {
     add_event(json, member, *event);
-    add_doubt(json, event->position, doubts);
+    add_notes(json, event->position, notes);
   });
-  output.say("{}", in_words(member, *event, doubts));
+  output.say("{}", in_words(member, *event, notes));
   return {};
 }
 
@@ -71,6 +105,14 @@ Action as_member(CLI::App& command, const std::shared_ptr<MemberOptions>& option
 
 Action member_command(CLI::App& command) {
   return as_member(command, std::make_shared<MemberOptions>(), show_member);
+}
+
+Action members_command(CLI::App& command) {
+  return as_member(command, std::make_shared<MemberOptions>(), show_members);
+}
+
+Action rights_command(CLI::App& command) {
+  return as_member(command, std::make_shared<MemberOptions>(), show_rights);
 }
 
 Action window_command(CLI::App& command) {

@@ -11,13 +11,13 @@ struct StatementOptions : GatewayOptions {
   std::size_t count = 20;
 };
 
-void show(const StatementLine& line, AccountId account, const ReturnDoubts& doubts, Output& output) {
+void show(const StatementLine& line, AccountId account, const EntryNotes& notes, Output& output) {
   const Entry& entry = line.entry;
   const std::string time = format_time(entry.time);
   if (output.as_json) {
     output.json["transfers"].push_back(as_in_http([&](JsonObject& json) {
       add_statement_line(json, line.position, entry);
-      add_doubt(json, line.position, doubts);
+      add_notes(json, line.position, notes);
     }));
   }
   const bool is_credit = entry.credit == account;
@@ -29,9 +29,9 @@ void show(const StatementLine& line, AccountId account, const ReturnDoubts& doub
 Expected<> run(const StatementOptions& options, Output& output) {
   const auto read = read_account(options, options.account, options.count, output);
   KEELHOLD_TRY(read);
-  const auto& [reply, doubts] = *read;
+  const auto& [reply, notes] = *read;
   output.json["transfers"] = nlohmann::ordered_json::array();
-  for (const StatementLine& line : reply.lines) show(line, options.account, doubts, output);
+  for (const StatementLine& line : reply.lines) show(line, options.account, notes, output);
   output.json["has_older"] = reply.has_older();
   if (reply.has_older()) output.say("There are older entries: ask for more with --limit.");
   return {};

@@ -1,5 +1,7 @@
 #include "client/local_gateways.hpp"
 
+#include <set>
+
 #include "os/cluster_files.hpp"
 #include "os/private_files.hpp"
 
@@ -44,6 +46,25 @@ Expected<GatewayId> LocalGateways::default_for(AccountId account) const {
   const auto institution = static_cast<InstitutionId>(account % opening.institutions);
   if (institution >= opening.gateways) return failure("institution {} has no gateway", institution);
   return opening.gateways - 1 - (opening.gateways - 1 - institution) % opening.institutions;
+}
+
+EnvelopeKeys::Load LocalGateways::envelope_keys(Runtime& runtime) const {
+  return [&runtime, directory = envelope_key_directory(), warned = std::set<std::string>()]() mutable {
+    const auto warn = [&](const std::string& why) {
+      if (warned.insert(why).second) runtime.warn("an envelope key may be missing: {}", why);
+    };
+    std::vector<SigningKey> keys;
+    std::error_code error;
+    for (std::filesystem::directory_iterator file(directory, error), end; !error && file != end; file.increment(error)) {
+      if (const auto key = load_key(file->path())) {
+        keys.push_back(*key);
+      } else {
+        warn(key.error().message);
+      }
+    }
+    if (error) warn(fmt::format("cannot read {}: {}", directory.string(), error.message()));
+    return keys;
+  };
 }
 
 std::filesystem::path LocalGateways::outbox_file(GatewayId gateway) const {

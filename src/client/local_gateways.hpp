@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "client/core/envelope.hpp"
 #include "protocol/clearing.hpp"
 #include "protocol/genesis.hpp"
 
@@ -26,6 +27,10 @@ class LocalGateways {
   const std::filesystem::path& state_directory() const { return state_directory_; }
   // For the key caches of all books and processes.
   std::filesystem::path key_cache_directory() const { return state_directory_ / "keys"; }
+  // Each file there is one of the member's, as `keelhold admin make-key` writes it.
+  std::filesystem::path envelope_key_directory() const { return state_directory_.parent_path() / "envelope-keys"; }
+  // Warns once of each file that is no key, and goes on without it.
+  EnvelopeKeys::Load envelope_keys(Runtime& runtime) const;
   // Where format 1 kept it.
   std::filesystem::path outbox_file(GatewayId gateway) const;
 

@@ -1,11 +1,14 @@
 #include "client/text_forms.hpp"
 
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
 #include <charconv>
 #include <ctime>
+#include <ranges>
 
 #include "base/calendar.hpp"
+#include "base/text.hpp"
 
 namespace keelhold {
 namespace {
@@ -42,6 +45,47 @@ std::optional<AccountState> parse_account_state(std::string_view text) {
     if (to_string(AccountState{number}) == text) return AccountState{number};
   }
   return std::nullopt;
+}
+
+std::optional<RoutingNumber> parse_routing(std::string_view text) {
+  const auto number = static_cast<RoutingNumber>(parse_whole_number(text).value_or(0));
+  return text.size() == 9 && is_routing_number(number) ? std::optional(number) : std::nullopt;
+}
+
+std::string format_routing(RoutingNumber routing) {
+  return fmt::format("{:09}", routing);
+}
+
+constexpr std::array<std::pair<std::string_view, Right>, 3> right_names{
+    {{"pay", &Rights::pay}, {"answer", &Rights::answer}, {"accounts", &Rights::accounts}}};
+
+std::optional<NamedRights> parse_rights(std::string_view text) {
+  NamedRights rights{false, {false, false, false}};
+  for (const auto part : std::views::split(text, ',')) {
+    const std::string_view name = trimmed({part.begin(), part.end()});
+    const auto* found = std::ranges::find(right_names, name, [](const auto& one) { return one.first; });
+    if (name != "read" && found == right_names.end()) return std::nullopt;
+    (name == "read" ? rights.read : rights.writes.*found->second) = true;
+  }
+  return text.empty() ? std::nullopt : std::optional(rights);
+}
+
+std::vector<std::string_view> names_of(const NamedRights& rights) {
+  std::vector<std::string_view> names;
+  if (rights.read) names.emplace_back("read");
+  for (const auto& [name, right] : right_names) {
+    if (rights.writes.*right) names.push_back(name);
+  }
+  return names;
+}
+
+std::string format_rights(const Rights& rights, std::string_view separator) {
+  return fmt::to_string(fmt::join(names_of({true, rights}), separator));
+}
+
+std::string_view right_needed_for(const CallOperation& operation) {
+  const auto* found = std::ranges::find(right_names, right_for(operation), [](const auto& one) { return one.second; });
+  return found != right_names.end() ? found->first : "pay, answer or accounts";
 }
 
 std::optional<Time> parse_time(std::string_view text) {

@@ -3,6 +3,7 @@
 // References, numbers and times as people, the command line and JSON write them.
 
 #include "client/core/replies.hpp"
+#include "protocol/call.hpp"
 
 namespace keelhold {
 
@@ -13,6 +14,21 @@ std::string format_reference(const Reference& reference);
 
 std::optional<ReturnCode> parse_return_code(std::string_view text);
 std::optional<AccountState> parse_account_state(std::string_view text);
+// Nine digits, of which the last checks the others.
+std::optional<RoutingNumber> parse_routing(std::string_view text);
+std::string format_routing(RoutingNumber routing);
+
+struct NamedRights {
+  bool read = true;
+  Rights writes;
+};
+// Some of "read", "pay", "answer" and "accounts", with commas between them.
+std::optional<NamedRights> parse_rights(std::string_view text);
+std::vector<std::string_view> names_of(const NamedRights& rights);
+// Of a key, which can always read.
+std::string format_rights(const Rights& rights, std::string_view separator = ",");
+// What right_for() gives, in words.
+std::string_view right_needed_for(const CallOperation& operation);
 
 // "2027-01-04" or "2027-01-04T18:30:00Z", always UTC.
 std::optional<Time> parse_time(std::string_view text);

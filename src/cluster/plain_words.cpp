@@ -70,10 +70,13 @@ std::string words_for(const AdmitGateway& admit) {
                      to_hex(key), institution, gateway);
 }
 
+std::string words_for_override(Position stop) {
+  return fmt::format(" This OVERRIDES its stop order at journal position {}, and no later one.", stop);
+}
+
 std::string words_for(const ReadmitGateway& again) {
   const auto& [admission, stop] = again;
-  return fmt::format("{} This OVERRIDES its stop order at journal position {}, and no later one.",
-                     words_for(admission), stop);
+  return words_for(admission) + words_for_override(stop);
 }
 
 std::string words_for(const RevokeGateway& revoke) {
@@ -131,6 +134,37 @@ std::string words_for(const RaiseVersion& raise) {
   const auto& [version] = raise;
   return fmt::format("Raise the ledger to version {}, for good. Every replica that cannot run it STOPS.",
                      version);
+}
+
+std::string words_for(const ListMember& list) {
+  const auto& [member, listing] = list;
+  const auto& [routing, name, inbox, envelope_key, is_inbox_only] = listing;
+  return fmt::format(
+      "Send all payments for routing number {:09} to institution {}, named {:?}, into its account {}. The holder of "
+      "key {} reads their names and account numbers. Other members may {}pay its other accounts. Its gateways "
+      "that know only version 2 of the ledger STOP following its feed.",
+      routing, member, name, inbox, to_hex(envelope_key), is_inbox_only ? "NOT " : "");
+}
+
+std::string words_for(const AdmitWithRights& narrowed) {
+  const auto& [admission, stop, key_rights] = narrowed;
+  const auto& [gateway, institution, key] = admission;
+  const auto& [rights, max_paid] = key_rights;
+  const auto& [pay, answer, accounts] = rights;
+  const auto may = [](bool right) { return right ? "may" : "may not"; };
+  return fmt::format(
+      "Let the holder of key {} read all of institution {}, as gateway {}. Under every number, it {} spend from its "
+      "accounts, {}; it {} end holds and offers; and it {} open and block accounts. The institution's gateways "
+      "that know only version 2 of the ledger STOP following its feed.{}",
+      to_hex(key), institution, gateway, may(pay),
+      max_paid ? fmt::format("with a limit of {} in each window", *max_paid) : "with NO LIMIT set", may(answer), may(accounts),
+      stop == no_position ? "" : words_for_override(stop));
+}
+
+std::string words_for(const FundMember& named) {
+  const auto& [member, order] = named;
+  return fmt::format("{} Do nothing unless that account is institution {}'s.",
+                     std::visit([](const auto& kind) { return words_for(kind); }, order), member);
 }
 
 std::string words_for_renewal(Position stop) {

@@ -32,6 +32,11 @@ struct RowOf {
     return {account_state, {}, set.account, {}, std::string(to_string(set.state))};
   }
   Row operator()(const CancelKey& /*cancel*/) const { return {cancellation}; }
+  Row operator()(const MakePayment& made) const {
+    return {made.wait_seconds == 0 ? transfer : hold, made.debit, {}, made.amount, to_hex(made.reference)};
+  }
+  Row operator()(const AcceptOffer& accepted) const { return {capture, accepted.offer, accepted.credit}; }
+  Row operator()(const RejectOffer& rejected) const { return {void_hold, rejected.offer}; }
 
   Row operator()(const OpenAccounts& open) const {
     return {opening, open.institution, {}, open.count, to_hex(open.reference)};
@@ -57,6 +62,9 @@ struct RowOf {
     return {window_settled, settle.window, {}, {}, to_hex(settle.reference)};
   }
   Row operator()(const RaiseVersion& /*raise*/) const { return {version}; }
+  Row operator()(const ListMember& list) const { return {listing, list.member, list.listing.inbox}; }
+  Row operator()(const AdmitWithRights& narrowed) const { return (*this)(narrowed.admission); }
+  Row operator()(const FundMember& named) const { return std::visit(*this, named.order); }
 
   Row operator()(const SuspendMember& suspend) const { return {suspension, suspend.member}; }
   Row operator()(const StopGateway& stop) const { return {.kind = revocation, .gateway = stop.gateway}; }

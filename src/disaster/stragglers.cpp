@@ -91,9 +91,9 @@ bool Stragglers::may_be_admitted(const Ledger& ledger, const Signed& one) const 
   const auto admitted = ledger.gateway(one.gateway);
   if (admitted && fits(admitted->key, admitted->institution)) return true;
   return std::ranges::any_of(orders_, [&](const auto& held) {
-    const auto again = action_in<ReadmitGateway>(held.second);
-    const auto admission = again ? again->admission : action_in<AdmitGateway>(held.second);
-    return admission && admission->gateway == one.gateway && fits(admission->key, admission->institution);
+    const auto action = decode<NumberedAction>(held.second.action);
+    const AdmitGateway* admission = action ? admission_in(*action) : nullptr;
+    return admission != nullptr && admission->gateway == one.gateway && fits(admission->key, admission->institution);
   });
 }
 

@@ -1,25 +1,43 @@
 #pragma once
 
+#include <map>
+
 #include "base/hash.hpp"
+#include "client/text_forms.hpp"
 #include "gateway/problems.hpp"
 #include "http/loopback.hpp"
 
 namespace keelhold {
 
-// Who may spend the institution's money: whoever has the token, or without one, programs on this machine.
+// What a caller may ask of this gateway. The ledger holds it to its key's rights as well.
+struct CallerRights {
+  std::string name;  // of its token, if that has one
+  NamedRights rights;
+
+  // Refuses the caller unless it has one of these, or there are none.
+  OrProblem<> check(std::span<const std::string_view> any_of) const;
+};
+
+// Who may spend the institution's money: whoever has a token, or without any, programs on this machine.
 class Access {
  public:
   static constexpr std::size_t least_token_bytes = 32;
 
   Access() = default;
-  // Fails if the token could be guessed or would not fit in a header. A line's end is no part of it.
-  static Expected<Access> by_token(std::string_view token);
+  // The file has one token with all rights, or a name, rights and a token on each line. Fails if a token could
+  // be guessed or would not fit in a header. No error quotes the file.
+  static Expected<Access> by_token(std::string_view file);
 
-  OrProblem<> check(const HttpRequest& request) const;
+  // It lasts as long as this does.
+  OrProblem<const CallerRights*> check(const HttpRequest& request) const;
 
  private:
-  // Comparing digests takes no time that tells anything about the token.
-  std::optional<Digest> token_;
+  Expected<> add_line(std::string_view line);
+  Expected<> add(std::string_view token, CallerRights grant);
+
+  CallerRights local_;
+  // Comparing digests takes no time that tells anything about a token.
+  std::map<Digest, CallerRights> grants_;
 };
 
 // Printable ASCII without spaces.

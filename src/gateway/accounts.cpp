@@ -18,7 +18,7 @@ std::string cursor_for(const Digest& salt, AccountId account, Position position)
 }
 
 void read_account(const Exchange& exchange, std::size_t lines, Position from,
-                  void (*add_rest)(JsonObject&, const Exchange&, const AccountReply&, const ReturnDoubts&)) {
+                  void (*add_rest)(JsonObject&, const Exchange&, const AccountReply&, const EntryNotes&)) {
   const AccountId account = exchange.name.number;
   const auto tell = [=](ReadReply<AccountReply> reply) {
     if (!reply) return exchange.respond(exchange.backend.failed(reply.error()));
@@ -31,12 +31,12 @@ void read_account(const Exchange& exchange, std::size_t lines, Position from,
                    fmt::format("Account {} is another institution's: ask its gateway.", account)}));
     }
     const auto read = std::make_shared<AccountReply>(std::move(*reply));
-    check_returns(exchange.backend.gateway, read->lines, exchange.deadline, [=](const ReturnDoubts& doubts) {
+    exchange.backend.payments.read_notes(read->lines, exchange.deadline, [=](const EntryNotes& notes) {
       JsonObject body = new_json_object();
       add_number(body, "account", account);
       add_number(body, "balance", read->balance);
       add_number(body, "position", read->position);
-      add_rest(body, exchange, *read, doubts);
+      add_rest(body, exchange, *read, notes);
       exchange.respond(json_response(body));
     });
   };
@@ -44,20 +44,20 @@ void read_account(const Exchange& exchange, std::size_t lines, Position from,
 }
 
 void add_availability(JsonObject& body, const Exchange& /*exchange*/, const AccountReply& reply,
-                      const ReturnDoubts& /*doubts*/) {
+                      const EntryNotes& /*notes*/) {
   add_number(body, "reserved", reply.reserved);
   add_number(body, "available", reply.balance - reply.reserved);
   body.emplace("state", to_string(reply.state));
 }
 
 void add_lines(JsonObject& body, const Exchange& exchange, const AccountReply& reply,
-               const ReturnDoubts& doubts) {
+               const EntryNotes& notes) {
   constexpr std::size_t usual_fields = 10;
   JsonArray& lines = body["transfers"].emplace_array();
   for (const auto& [position, entry] : reply.lines) {
     JsonObject& line = append_object(lines, usual_fields);
     add_statement_line(line, position, entry);
-    add_doubt(line, position, doubts);
+    add_notes(line, position, notes);
   }
   if (reply.has_older())
     body.emplace("next_cursor", cursor_for(exchange.backend.cluster.id(), exchange.name.number, reply.older));

@@ -63,6 +63,19 @@ Problem problem_of(ReadError error, std::string_view trouble) {
       return {problems::cursor_lost,
               "`after` is beyond the feed, or a recovery has lost its event. Go back to a cursor that is "
               "accepted, and undo what you have posted since."};
+    case ReadError::too_early:
+      return {
+          problems::ledger_version,
+          "This takes version 3 of the ledger, which is at 2. Its operators raise it with `keelhold admin "
+          "raise-version`."};
+    case ReadError::not_listed:
+      return {problems::not_listed,
+              "Ask the operators to list this member, with `keelhold admin set-member`."};
+    case ReadError::no_envelope_key:
+      return {
+          problems::no_envelope_key,
+          "Put the key that /v1/members shows for this member into the folder envelope-keys of the gateway's "
+          "--dir. Then retry with the same Idempotency-Key."};
   }
   return {problems::unavailable, fmt::format("The cluster gave no answer in time ({}).", trouble)};
 }

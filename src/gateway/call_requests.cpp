@@ -11,12 +11,11 @@ constexpr std::size_t max_key_bytes = 255;
 constexpr std::size_t bytes_per_transfer = 60;
 constexpr std::size_t max_batch_bytes = 62'000;
 
-// A transfer or a hold.
-OrProblem<CallOperation> read_payment(const JsonValue& value, std::optional<std::size_t> index) {
+OrProblem<CallOperation> read_transfer_or_hold(const JsonValue& value, std::optional<std::size_t> index) {
   Fields fields(value,
                 {"debit", "credit", "amount", "reference", "credit_member", "end_to_end_id", "remittance",
                  "pending", "timeout"},
-                index);
+                index ? "transfers" : "", index);
   MakeTransfer transfer{fields.account("debit"),
                         fields.account("credit"),
                         fields.amount("amount"),
@@ -50,7 +49,7 @@ OrProblem<PayRequest> read_many(const JsonValue& body) {
   call->operations.reserve(list->size());
   std::size_t bytes = 0;
   for (const JsonValue& value : *list) {
-    auto transfer = read_payment(value, call->operations.size());
+    auto transfer = read_transfer_or_hold(value, call->operations.size());
     if (!transfer) return tl::unexpected(transfer.error());
     bytes += bytes_per_transfer + text_bytes(*transfer);
     call->operations.emplace_back(std::move(*transfer));
@@ -62,6 +61,63 @@ OrProblem<PayRequest> read_many(const JsonValue& body) {
                   "may have {}.",
                   bytes_per_transfer, bytes, max_batch_bytes),
       "#/transfers");
+}
+
+OrProblem<CallOperation> read_routed(const JsonValue& body, Parties& parties) {
+  Fields fields(
+      body, {"debit", "amount", "creditor", "debtor", "reference", "end_to_end_id", "remittance", "wait"});
+  MakePayment payment{.debit = fields.account("debit"),
+                      .amount = fields.amount("amount"),
+                      .reference = fields.reference(),
+                      .end_to_end_id = fields.end_to_end_id(),
+                      .remittance = fields.remittance()};
+  if (payment.remittance.size() > limits::routed_remittance_bytes)
+    fields.refuse("remittance", fmt::format("at most {} bytes of UTF-8", limits::routed_remittance_bytes));
+  if (fields.find("wait") != nullptr)
+    payment.wait_seconds = fields.count("wait", limits::max_offer_wait.count(), "seconds");
+
+  const JsonValue absent;
+  const JsonValue* payee = fields.find("creditor");
+  Fields creditor(payee != nullptr ? *payee : absent, {"routing", "account", "name"}, "creditor");
+  payment.routing = creditor.routing();
+  parties.creditor = creditor.party();
+  if (parties.creditor.account.empty())
+    creditor.refuse("account", "a string that holds the customer's account number");
+
+  auto checked = fields.checked(std::move(payment)).and_then([&](MakePayment good) {
+    return creditor.checked<CallOperation>(std::move(good));
+  });
+  const JsonValue* payer = fields.find("debtor");
+  if (!checked || payer == nullptr) return checked;
+  Fields debtor(*payer, {"account", "name"}, "debtor");
+  parties.debtor = debtor.party();
+  return debtor.checked(std::move(*checked));
+}
+
+OrProblem<CallOperation> read_answer(const JsonValue& value, std::size_t index) {
+  Fields fields(value, {"payment", "credit", "reject"}, "answers", index);
+  const Position offer = fields.position("payment");
+  const bool rejects = fields.find("reject") != nullptr;
+  if (rejects == (fields.find("credit") != nullptr))
+    fields.refuse("credit", "the account that takes the money, or else `reject` as a code, but not both");
+  if (rejects) return fields.checked<CallOperation>(RejectOffer{offer, fields.return_code("reject")});
+  return fields.checked<CallOperation>(AcceptOffer{offer, fields.account("credit")});
+}
+
+OrProblem<PayRequest> read_all_answers(const JsonValue& body) {
+  Fields fields(body, {"answers"});
+  const JsonValue* given = fields.find("answers");
+  const JsonArray* list = given != nullptr ? given->if_array() : nullptr;
+  if (list == nullptr || list->empty() || list->size() > limits::operations_per_call)
+    fields.refuse("answers", fmt::format("an array of 1 to {}", limits::operations_per_call));
+  auto call = fields.checked(PayRequest{});
+  if (!call) return call;
+  for (const JsonValue& value : *list) {
+    auto answer = read_answer(value, call->operations.size());
+    if (!answer) return tl::unexpected(answer.error());
+    call->operations.push_back(std::move(*answer));
+  }
+  return call;
 }
 
 OrProblem<PayRequest> read_call(const HttpRequest& request, const auto& read) {
@@ -100,11 +156,20 @@ OrProblem<PayRequest> read_empty(const HttpRequest& request, const CallOperation
 }  // namespace
 
 OrProblem<PayRequest> read_transfer(const HttpRequest& request) {
-  return read_single(request, [](const JsonValue& body) { return read_payment(body, std::nullopt); });
+  return read_single(request,
+                     [](const JsonValue& body) { return read_transfer_or_hold(body, std::nullopt); });
 }
 
 OrProblem<PayRequest> read_batch(const HttpRequest& request) {
   return read_call(request, read_many);
+}
+
+OrProblem<PayRequest> read_payment(const HttpRequest& request, Parties& parties) {
+  return read_single(request, [&](const JsonValue& body) { return read_routed(body, parties); });
+}
+
+OrProblem<PayRequest> read_answers(const HttpRequest& request) {
+  return read_call(request, read_all_answers);
 }
 
 OrProblem<PayRequest> read_cancellation(const HttpRequest& request) {

@@ -21,4 +21,11 @@ void read_window(Gateway& gateway, WindowNumber window, Time deadline, OnRead<Wi
   gateway.read({ReadWindow{window}}, deadline, std::move(add_totals));
 }
 
+void read_rights(Gateway& gateway, Time deadline, OnRead<RightsReading> done) {
+  gateway.read({ReadRights{}}, deadline, [done = std::move(done)](const ReadReply<Readings>& readings) {
+    if (!readings && readings.error() == ReadError::too_early) return done(RightsReading{});
+    done(readings.map([](const Readings& read) { return std::get<RightsReading>(read.reads.front()); }));
+  });
+}
+
 }  // namespace keelhold

@@ -10,4 +10,7 @@ namespace keelhold {
 // ended before the member joined.
 void read_window(Gateway& gateway, WindowNumber window, Time deadline, OnRead<WindowReading> done);
 
+// Those of the gateway's key. Under version 2 it has them all.
+void read_rights(Gateway& gateway, Time deadline, OnRead<RightsReading> done);
+
 }  // namespace keelhold

@@ -3,6 +3,8 @@
 // One function for each path of clients/openapi.yaml. service.cpp routes requests to them, on the gateway's
 // thread. Each calls `respond` exactly once.
 
+#include "client/core/payments.hpp"
+#include "gateway/access.hpp"
 #include "gateway/books.hpp"
 #include "gateway/service_counts.hpp"
 
@@ -13,10 +15,13 @@ struct Backend {
   Runtime& runtime;
   Gateway& gateway;
   Books& books;
+  Payments& payments;
   const Cluster& cluster;
   Digest old_cursor_secret{};  // with which this gateway tagged statements' cursors in format 1
   std::function<Time()> certificate_expiry = [] { return never; };
+  std::size_t connections = 0;  // that the server takes at once
   ServiceCounts traffic;
+  std::multiset<RoutingNumber> awaited_payees;  // one for each request that waits for an offer's end
 
   HttpResponse failed(ReadError error) const { return refusal(problem_of(error, gateway.trouble())); }
 };
@@ -28,13 +33,14 @@ struct Exchange {
   std::optional<BookId> book;  // as named, or the default. A path about keys or ids always has one
   Time deadline;
   Respond respond;
+  const CallerRights* grant = nullptr;
 };
 
 using Endpoint = void(const HttpRequest& request, Exchange exchange);
 
 // calls.cpp
 Endpoint post_transfer, post_batch, post_cancellation, post_capture, post_void, post_return, post_accounts,
-    post_account_state;
+    post_account_state, post_payment, post_answers;
 // look_ups.cpp
 Endpoint get_transfer, get_receipt;
 // events.cpp
@@ -42,7 +48,7 @@ Endpoint get_events, get_entry, get_entry_receipt;
 // accounts.cpp
 Endpoint get_balance, get_statement;
 // member.cpp
-Endpoint get_member, get_window;
+Endpoint get_member, get_window, get_members, get_rights;
 // monitoring.cpp
 Endpoint get_health, get_metrics;
 

@@ -41,6 +41,34 @@ void add_transfer(JsonObject& json, const MakeTransfer& transfer) {
   add_text(json, "remittance", transfer.details.remittance);
 }
 
+void add_code(JsonObject& json, const ReturnCode& code) {
+  json.emplace("code", std::string(code.begin(), code.end()));
+}
+
+// All that is not in its envelope.
+void add_texts(JsonObject& json, const MakePayment& payment) {
+  json["reference"] = format_reference(payment.reference);
+  json["creditor"].emplace_object().emplace("routing", format_routing(payment.routing));
+  add_text(json, "end_to_end_id", payment.end_to_end_id);
+  add_text(json, "remittance", payment.remittance);
+}
+
+void add_opened(JsonObject& json, const MakePayment& payment, const std::optional<Parties>& parties) {
+  if (!parties && !payment.envelope.empty()) json.emplace("envelope", "unreadable");
+  if (!parties) return;
+  const auto add_party = [](JsonObject& object, const Party& party) {
+    add_text(object, "account", party.account);
+    add_text(object, "name", party.name);
+  };
+  add_party(json.at("creditor").as_object(), parties->creditor);
+  if (parties->debtor != Party{}) add_party(json["debtor"].emplace_object(), parties->debtor);
+}
+
+void add_answer(JsonObject& json, Position offer) {
+  add_number(json, "hold", offer);
+  add_number(json, "payment", offer);
+}
+
 // What the ledger said of one operation, from a result or from its entry.
 struct Decision {
   Verdict verdict = Verdict::ok;
@@ -78,7 +106,7 @@ void add_operation(JsonObject& json, const CallOperation& operation, const Decis
           [&](const ReturnPayment& returned) {
             add_payment(json, returned);
             add_number(json, "original", returned.details.original);
-            json.emplace("code", std::string(returned.details.code.begin(), returned.details.code.end()));
+            add_code(json, returned.details.code);
             add_text(json, "remittance", returned.details.remittance);
           },
           [&](const OpenOwnAccounts& opening) {
@@ -92,6 +120,27 @@ void add_operation(JsonObject& json, const CallOperation& operation, const Decis
           },
           [&](const CancelKey& /*cancel*/) {
             json.emplace("detail", "Its key was cancelled. Nothing has moved under it, and nothing will.");
+          },
+          [&](const MakePayment& payment) {
+            add_number(json, "debit", payment.debit);
+            add_number(json, "amount", payment.amount);
+            add_texts(json, payment);
+            if (decision.verdict == Verdict::wrong_member)
+              json.emplace("detail", "No member has `creditor.routing`, or it has just passed to another.");
+            if (payment.wait_seconds == 0) return;
+            add_number(json, "wait", payment.wait_seconds);
+            if (is_ok)
+              add_time(json, "expires_at", decision.time + std::chrono::seconds(payment.wait_seconds));
+          },
+          [&](const AcceptOffer& acceptance) {
+            add_answer(json, acceptance.offer);
+            if (is_ok) add_money(json, decision.filled_in);
+            if (!is_ok) add_number(json, "credit", acceptance.credit);
+          },
+          [&](const RejectOffer& rejection) {
+            add_answer(json, rejection.offer);
+            add_code(json, rejection.code);
+            if (is_ok) add_money(json, decision.filled_in);
           },
       },
       operation);
@@ -110,6 +159,15 @@ void add_decision(JsonObject& json, const CallOperation& operation, const Decisi
 std::optional<CallOperation> visible_operation(Entry entry) {
   if (entry.type() != EntryType::opening) entry.first.count = 1;
   return operation_of(entry);
+}
+
+// A program that knows nothing of routing numbers reads a payment as a transfer, and an offer as a hold.
+void add_as_unrouted(JsonObject& json, const Entry& entry) {
+  if (entry.verdict == Verdict::ok) add_number(json, "credit", entry.credit);
+  const auto* offer = std::get_if<tail::Hold>(&entry.tail);
+  if (offer == nullptr) return;
+  json.emplace("pending", true);
+  add_number(json, "timeout", offer->timeout_seconds);
 }
 
 void add_call_name(JsonObject& json, const FirstSide& side) {
@@ -150,6 +208,7 @@ void add_notice(JsonObject& json, const Entry& entry) {
     case EntryType::admission:
       json.emplace("gateway", std::get<tail::Admission>(entry.tail).gateway);
       json.emplace("public_key", to_hex(std::get<tail::Admission>(entry.tail).key));
+      if (const auto& rights = std::get<tail::Admission>(entry.tail).rights) add_rights(json, *rights);
       break;
     case EntryType::revocation:
       json.emplace("gateway", std::get<tail::Revocation>(entry.tail).gateway);
@@ -161,6 +220,12 @@ void add_notice(JsonObject& json, const Entry& entry) {
       add_number(json, "window", std::get<tail::Window>(entry.tail).window);
       add_totals(json, std::get<tail::Window>(entry.tail).totals);
       break;
+    case EntryType::listing: {
+      const auto& [member, listing] = std::get<tail::Listed>(entry.tail);
+      add_listing(json, member, listing);
+      add_number(json, "inbox", listing.inbox);
+      break;
+    }
     // Their type says it all.
     case EntryType::member_added:
     case EntryType::suspension:
@@ -191,10 +256,12 @@ void add_number(JsonObject& json, std::string_view name, u64 value) {
 }
 
 std::string_view status_of(const CallOperation& operation, Verdict verdict) {
-  constexpr std::array by_operation{"settled", "pending", "settled", "done",
-                                    "settled", "done",    "done",    "discarded"};
+  constexpr std::array by_operation{"settled", "pending",   "settled", "done",    "settled", "done",
+                                    "done",    "discarded", "settled", "settled", "done"};
   static_assert(by_operation.size() == std::variant_size_v<CallOperation>);
-  return verdict == Verdict::ok ? by_operation.at(operation.index()) : "declined";
+  if (verdict != Verdict::ok) return "declined";
+  const auto* payment = std::get_if<MakePayment>(&operation);
+  return payment != nullptr && payment->wait_seconds > 0 ? "pending" : by_operation.at(operation.index());
 }
 
 CallResult result_in(Position position, const Entry& entry) {
@@ -243,6 +310,7 @@ void add_entry(JsonObject& json, Position position, const Entry& entry) {
   if (const auto operation = visible_operation(entry)) {
     if (entry.first.is_of_call()) add_call_name(json, entry.first);
     add_decision(json, *operation, decision_in(position, entry));
+    if (entry.route() != nullptr) add_as_unrouted(json, entry);
   } else {
     json.emplace("status", entry.verdict == Verdict::ok ? "done" : "declined");
     if (entry.verdict != Verdict::ok) json.emplace("reason", to_string(entry.verdict));
@@ -269,9 +337,35 @@ void add_event(JsonObject& json, MemberId member, const PageEntry& proved) {
   add_time(json, "time", head.time);
 }
 
-void add_doubt(JsonObject& json, Position position, const ReturnDoubts& doubts) {
-  const auto doubt = doubts.find(position);
-  if (doubt == doubts.end()) return;
+void add_parties(JsonObject& json, Payments& payments, const CallOperation& operation) {
+  if (const auto* payment = std::get_if<MakePayment>(&operation))
+    add_opened(json, *payment, payments.open(*payment));
+}
+
+std::string_view status_after(const StatementLine& end_of_offer) {
+  const EntryType type = end_of_offer.entry.type();
+  if (type == EntryType::capture) return "settled";
+  return type == EntryType::void_hold ? "rejected" : "expired";
+}
+
+void add_end_of_offer(JsonObject& json, const StatementLine& end) {
+  json["status"] = status_after(end);
+  if (const auto* voided = std::get_if<tail::Void>(&end.entry.tail); voided != nullptr && voided->rejected_as)
+    add_code(json, *voided->rejected_as);
+  add_number(json, "end_position", end.position);
+}
+
+void add_notes(JsonObject& json, Position position, const EntryNotes& notes) {
+  if (const auto found = notes.payments.find(position); found != notes.payments.end()) {
+    if (const auto& payment = found->second) {
+      add_texts(json, payment->sent);
+      add_opened(json, payment->sent, payment->parties);
+    } else {
+      json.emplace("unchecked", true);
+    }
+  }
+  const auto doubt = notes.doubts.find(position);
+  if (doubt == notes.doubts.end()) return;
   if (doubt->second == ReturnDoubt::unchecked) {
     json.emplace("unchecked", true);
     return;
@@ -281,6 +375,25 @@ void add_doubt(JsonObject& json, Position position, const ReturnDoubts& doubts) 
   json.erase("original");
   json.erase("code");
   json.emplace("false_original", std::move(claimed));
+}
+
+void add_listing(JsonObject& json, MemberId member, const Listing& listing) {
+  json.emplace("member", member);
+  json.emplace("name", listing.name);
+  json.emplace("routing", format_routing(listing.routing));
+  json.emplace("envelope_key", to_hex(listing.envelope_key));
+  json.emplace("inbox_only", listing.is_inbox_only);
+}
+
+void add_rights(JsonObject& json, const KeyRights& key) {
+  JsonArray& names = json["rights"].emplace_array();
+  for (const std::string_view name : names_of({true, key.rights})) names.emplace_back(name);
+  if (key.max_paid) add_number(json, "max_paid", *key.max_paid);
+}
+
+void add_rights(JsonObject& json, const RightsReading& reading) {
+  add_rights(json, reading.key);
+  if (reading.key.max_paid) add_sum(json, "paid_in_window", reading.paid.value());
 }
 
 void add_member(JsonObject& json, const MemberReading& reading) {

@@ -3,7 +3,7 @@
 // Verdicts and entries as clients/openapi.yaml promises them. Every 64-bit number is a string, so that
 // JavaScript loses no digit.
 
-#include "client/core/returns.hpp"
+#include "client/core/payments.hpp"
 #include "gateway/json.hpp"
 #include "protocol/call.hpp"
 #include "protocol/command_result.hpp"
@@ -33,9 +33,18 @@ void add_statement_line(JsonObject& json, Position position, const Entry& entry)
 void add_entry(JsonObject& json, Position position, const Entry& entry);
 // An event of that member's feed. An entry from a later release has the type `unknown`.
 void add_event(JsonObject& json, MemberId member, const PageEntry& proved);
-// Corrects the event or statement line at that position, if it is a return in doubt.
-void add_doubt(JsonObject& json, Position position, const ReturnDoubts& doubts);
+// Completes the event or statement line at that position, and corrects it if it is a return in doubt.
+void add_notes(JsonObject& json, Position position, const EntryNotes& notes);
+// Completes the verdict on one of this member's operations, if it has an envelope.
+void add_parties(JsonObject& json, Payments& payments, const CallOperation& operation);
+// "settled", "rejected" or "expired".
+std::string_view status_after(const StatementLine& end_of_offer);
+// Turns the verdict on an offer into how it ended.
+void add_end_of_offer(JsonObject& json, const StatementLine& end);
 
+void add_listing(JsonObject& json, MemberId member, const Listing& listing);
+void add_rights(JsonObject& json, const KeyRights& key);
+void add_rights(JsonObject& json, const RightsReading& reading);
 void add_member(JsonObject& json, const MemberReading& reading);
 void add_totals(JsonObject& json, const WindowTotals& totals);
 // The reading must have its totals, as read_window() gives it.

@@ -7,7 +7,7 @@
 namespace keelhold {
 namespace {
 
-void tell_page(const Exchange& exchange, const FeedEvents& page, const ReturnDoubts& doubts) {
+void tell_page(const Exchange& exchange, const FeedEvents& page, const EntryNotes& notes) {
   constexpr std::size_t usual_fields = 16;
   JsonObject body = new_json_object();
   JsonArray& events = body["events"].emplace_array();
@@ -15,7 +15,7 @@ void tell_page(const Exchange& exchange, const FeedEvents& page, const ReturnDou
   for (const PageEntry& entry : page.entries) {
     JsonObject& event = append_object(events, usual_fields);
     add_event(event, *exchange.backend.gateway.member(), entry);
-    add_doubt(event, entry.position, doubts);
+    add_notes(event, entry.position, notes);
   }
   body.emplace("next_after", to_string(page.next));
   exchange.respond(json_response(body));
@@ -32,8 +32,9 @@ void get_events(const HttpRequest& request, Exchange exchange) {
     if (!read) return exchange.respond(backend.failed(read.error()));
     const auto page = std::make_shared<FeedEvents>(std::move(*read));
     const Time deadline = std::min<Time>(backend.runtime.now() + timeout, exchange.deadline + wait);
-    check_returns(backend.gateway, page->entries, deadline,
-                  [exchange, page](const ReturnDoubts& doubts) { tell_page(exchange, *page, doubts); });
+    backend.payments.read_notes(page->entries, deadline, [exchange, page](const EntryNotes& notes) {
+      tell_page(exchange, *page, notes);
+    });
   };
   backend.gateway.events(query->after, static_cast<u16>(query->limit), backend.runtime.now() + query->wait,
                          exchange.deadline + query->wait, tell);
@@ -43,13 +44,13 @@ void get_entry(const HttpRequest& /*request*/, Exchange exchange) {
   Gateway& gateway = exchange.backend.gateway;
   const auto tell = [&gateway, exchange](const ReadReply<PageEntry>& entry) {
     if (!entry) return exchange.respond(exchange.backend.failed(entry.error()));
-    check_returns(gateway, {&*entry, 1}, exchange.deadline,
-                  [&gateway, exchange, entry](const ReturnDoubts& doubts) {
-                    JsonObject body = new_json_object();
-                    add_event(body, *gateway.member(), *entry);
-                    add_doubt(body, entry->position, doubts);
-                    exchange.respond(json_response(body));
-                  });
+    exchange.backend.payments.read_notes(std::span(&*entry, 1), exchange.deadline,
+                                         [&gateway, exchange, entry](const EntryNotes& notes) {
+                                           JsonObject body = new_json_object();
+                                           add_event(body, *gateway.member(), *entry);
+                                           add_notes(body, entry->position, notes);
+                                           exchange.respond(json_response(body));
+                                         });
   };
   gateway.entry_at(exchange.name.number, exchange.deadline, tell);
 }

@@ -6,16 +6,16 @@
 
 namespace keelhold {
 
-Fields::Fields(const JsonValue& value, std::initializer_list<std::string_view> known,
+Fields::Fields(const JsonValue& value, std::initializer_list<std::string_view> known, std::string_view within,
                std::optional<std::size_t> index)
-    : object_(value.if_object()), index_(index) {
+    : object_(value.if_object()), within_(within), index_(index) {
   const auto refuse_object = [&](std::string_view start) {
     problem_ = {problems::bad_field,
                 fmt::format("{} an object with the fields `{}`.", start, fmt::join(known, "`, `")),
                 pointer()};
   };
   if (object_ == nullptr) {
-    refuse_object("Send");
+    refuse_object(within.empty() || index ? "Send" : fmt::format("Give `{}` as", within));
     return;
   }
   for (const auto& field : *object_) {
@@ -26,7 +26,8 @@ Fields::Fields(const JsonValue& value, std::initializer_list<std::string_view> k
 }
 
 std::string Fields::pointer() const {
-  return index_ ? fmt::format("#/transfers/{}", *index_) : "#";
+  if (within_.empty()) return "#";
+  return index_ ? fmt::format("#/{}/{}", within_, *index_) : fmt::format("#/{}", within_);
 }
 
 const JsonValue* Fields::find(std::string_view name) const {
@@ -36,7 +37,9 @@ const JsonValue* Fields::find(std::string_view name) const {
 
 void Fields::refuse(std::string_view name, std::string_view advice) {
   if (problem_) return;
-  problem_ = {problems::bad_field, fmt::format("Give `{}` as {}.", name, advice),
+  problem_ = {problems::bad_field,
+              fmt::format("Give `{}{}` as {}.", within_.empty() || index_ ? "" : fmt::format("{}.", within_),
+                          name, advice),
               fmt::format("{}/{}", pointer(), name)};
 }
 
@@ -67,11 +70,32 @@ u32 Fields::count(std::string_view name, u32 max, std::string_view unit) {
   return 0;
 }
 
-ReturnCode Fields::return_code() {
-  const JsonValue* value = find("code");
+Position Fields::position(std::string_view name) {
+  const auto given = number(name);
+  if (!given) refuse(name, "a string that holds its event's `position`, such as \"17\"");
+  return given.value_or(0);
+}
+
+RoutingNumber Fields::routing() {
+  const JsonValue* value = find("routing");
+  const auto routing =
+      value != nullptr && value->is_string() ? parse_routing(value->get_string()) : std::nullopt;
+  if (!routing)
+    refuse("routing", "a string of nine digits whose check digit is right, such as \"231380104\"");
+  return routing.value_or(0);
+}
+
+Party Fields::party() {
+  return {text("account", is_customer_account,
+               "a string of 1 to 34 printable ASCII characters, with no space at either end"),
+          text("name", is_name, "a string of 1 to 70 bytes of UTF-8, on one line")};
+}
+
+ReturnCode Fields::return_code(std::string_view name) {
+  const JsonValue* value = find(name);
   const auto code =
       value != nullptr && value->is_string() ? parse_return_code(value->get_string()) : std::nullopt;
-  if (!code) refuse("code", "four capital letters or digits, such as \"AC04\"");
+  if (!code) refuse(name, "four capital letters or digits, such as \"AC04\"");
   return code.value_or(ReturnCode{});
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/core/envelope.hpp"
 #include "gateway/json.hpp"
 #include "protocol/call.hpp"
 
@@ -10,8 +11,8 @@ namespace keelhold {
 // checked() gives the first problem.
 class Fields {
  public:
-  // With `index`, the object is that element of the body's `transfers`.
-  Fields(const JsonValue& value, std::initializer_list<std::string_view> known,
+  // The object is the body; or its field `within`; or with `index` too, that element of the field.
+  Fields(const JsonValue& value, std::initializer_list<std::string_view> known, std::string_view within = {},
          std::optional<std::size_t> index = std::nullopt);
 
   // Null if it is absent.
@@ -23,7 +24,9 @@ class Fields {
   AccountId account(std::string_view name);
   Amount amount(std::string_view name);
   u32 count(std::string_view name, u32 max, std::string_view unit);  // from 1
-  ReturnCode return_code();
+  Position position(std::string_view name);
+  RoutingNumber routing();
+  ReturnCode return_code(std::string_view name = "code");
   AccountState account_state();
 
   // These may be absent.
@@ -32,6 +35,7 @@ class Fields {
   Reference reference();
   std::string end_to_end_id();
   std::string remittance();
+  Party party();
 
   template <class T>
   OrProblem<T> checked(T value) const {
@@ -45,6 +49,7 @@ class Fields {
   std::string text(std::string_view name, bool (*is_valid)(std::string_view), std::string_view advice);
 
   const JsonObject* object_;
+  std::string_view within_;
   std::optional<std::size_t> index_;
   std::optional<Problem> problem_;
 };

@@ -86,6 +86,8 @@ void get_transfer(const HttpRequest& /*request*/, Exchange exchange) {
     JsonObject body = new_json_object();
     if (found && *found) {
       add_verdict(body, **found);
+      if (const auto* call = std::get_if<CallVerdict>(&**found))
+        add_parties(body, exchange.backend.payments, call->operation);
       return exchange.respond(json_response(body));
     }
     add_unknown(body, exchange.name,

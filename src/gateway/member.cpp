@@ -16,6 +16,36 @@ void get_member(const HttpRequest& /*request*/, Exchange exchange) {
   exchange.backend.gateway.read({ReadMember{}}, exchange.deadline, tell);
 }
 
+void get_members(const HttpRequest& /*request*/, Exchange exchange) {
+  const auto tell = [exchange](const ReadReply<std::vector<ListingReading>>& listed) {
+    if (!listed) return exchange.respond(exchange.backend.failed(listed.error()));
+    constexpr std::size_t fields = 5;
+    JsonObject body = new_json_object();
+    JsonArray& members = body["members"].emplace_array();
+    for (const ListingReading& one : *listed)
+      add_listing(append_object(members, fields), one.member, one.listing);
+    exchange.respond(json_response(body));
+  };
+  exchange.backend.payments.directory().read_all(exchange.deadline, tell);
+}
+
+void get_rights(const HttpRequest& /*request*/, Exchange exchange) {
+  read_rights(exchange.backend.gateway, exchange.deadline,
+              [exchange](const ReadReply<RightsReading>& reading) {
+                if (!reading) return exchange.respond(exchange.backend.failed(reading.error()));
+                JsonObject body = new_json_object();
+                body.emplace("gateway", exchange.backend.gateway.id());
+                add_rights(body, *reading);
+                if (const CallerRights& grant = *exchange.grant; !grant.name.empty()) {
+                  JsonObject& token = body["token"].emplace_object();
+                  token.emplace("name", grant.name);
+                  JsonArray& names = token["rights"].emplace_array();
+                  for (const std::string_view name : names_of(grant.rights)) names.emplace_back(name);
+                }
+                exchange.respond(json_response(body));
+              });
+}
+
 void get_window(const HttpRequest& /*request*/, Exchange exchange) {
   const WindowNumber window = exchange.name.number;
   const auto tell = [exchange, window](const ReadReply<WindowReading>& reading) {

@@ -14,6 +14,7 @@ inline constexpr ProblemType bad_key{400, "bad-idempotency-key",
                                      "The Idempotency-Key is missing or malformed"};
 inline constexpr ProblemType unauthorized{401, "unauthorized", "The token is missing or wrong"};
 inline constexpr ProblemType forbidden{403, "forbidden", "This gateway may not read that"};
+inline constexpr ProblemType no_right{403, "no-right", "The token or the signing key may not do that"};
 inline constexpr ProblemType not_found{404, "not-found", "There is no such thing"};
 inline constexpr ProblemType wrong_method{405, "wrong-method", "This path takes another method"};
 inline constexpr ProblemType already_decided{409, "already-decided", "The key has a verdict already"};
@@ -24,9 +25,12 @@ inline constexpr ProblemType wrong_gateway{421, "wrong-gateway", "This gateway m
 inline constexpr ProblemType bad_field{422, "bad-field", "A field is missing, unknown or wrong"};
 inline constexpr ProblemType key_reused{422, "idempotency-key-reused",
                                         "The Idempotency-Key stands for other transfers"};
+inline constexpr ProblemType ledger_version{422, "ledger-version", "The ledger's version does not have that"};
+inline constexpr ProblemType not_listed{422, "not-listed", "This member has no routing number in the ledger"};
 inline constexpr ProblemType unavailable{503, "unavailable", "Ask again later"};
 inline constexpr ProblemType key_dated_ahead{503, "idempotency-key-dated-ahead",
                                              "The Idempotency-Key is dated in the future"};
+inline constexpr ProblemType no_envelope_key{503, "no-envelope-key", "This gateway lacks its member's envelope key"};
 inline constexpr ProblemType outbox_unsafe{503, "outbox-unsafe",
                                            "This gateway takes no payment in that book until its owner acts"};
 

@@ -34,29 +34,34 @@ struct Service::Route {
   std::string_view method;
   std::string_view path;
   Endpoint* serve;
+  std::vector<std::string_view> rights;      // any one will do; with none, so will any token
   bool is_of_a_book = false;                 // it is about keys or ids
   std::vector<std::string_view> parameters;  // of the query
 };
 
 const std::vector<Service::Route>& Service::routes() {
   static const std::vector<Route> all{
-      {"POST", "/v1/transfers", post_transfer, true},
-      {"POST", "/v1/batches", post_batch, true},
-      {"POST", "/v1/cancellations", post_cancellation, true},
-      {"POST", "/v1/entries/{}/capture", post_capture, true},
-      {"POST", "/v1/entries/{}/void", post_void, true},
-      {"POST", "/v1/entries/{}/returns", post_return, true},
-      {"POST", "/v1/accounts", post_accounts, true},
-      {"POST", "/v1/accounts/{}/state", post_account_state, true},
-      {"GET", "/v1/transfers/{}", get_transfer, true},
-      {"GET", "/v1/transfers/{}/receipt", get_receipt, true},
-      {"GET", "/v1/events", get_events, false, {"after", "limit", "wait"}},
-      {"GET", "/v1/entries/{}", get_entry},
-      {"GET", "/v1/entries/{}/receipt", get_entry_receipt},
-      {"GET", "/v1/accounts/{}/balance", get_balance},
-      {"GET", "/v1/accounts/{}/statement", get_statement, false, {"limit", "cursor"}},
-      {"GET", "/v1/member", get_member},
-      {"GET", "/v1/windows/{}", get_window},
+      {"POST", "/v1/transfers", post_transfer, {"pay"}, true},
+      {"POST", "/v1/batches", post_batch, {"pay"}, true},
+      {"POST", "/v1/payments", post_payment, {"pay"}, true},
+      {"POST", "/v1/answers", post_answers, {"answer"}, true},
+      {"POST", "/v1/cancellations", post_cancellation, {"pay", "answer", "accounts"}, true},
+      {"POST", "/v1/entries/{}/capture", post_capture, {"answer"}, true},
+      {"POST", "/v1/entries/{}/void", post_void, {"answer"}, true},
+      {"POST", "/v1/entries/{}/returns", post_return, {"pay"}, true},
+      {"POST", "/v1/accounts", post_accounts, {"accounts"}, true},
+      {"POST", "/v1/accounts/{}/state", post_account_state, {"accounts"}, true},
+      {"GET", "/v1/transfers/{}", get_transfer, {"read"}, true},
+      {"GET", "/v1/transfers/{}/receipt", get_receipt, {"read"}, true},
+      {"GET", "/v1/events", get_events, {"read"}, false, {"after", "limit", "wait"}},
+      {"GET", "/v1/entries/{}", get_entry, {"read"}},
+      {"GET", "/v1/entries/{}/receipt", get_entry_receipt, {"read"}},
+      {"GET", "/v1/accounts/{}/balance", get_balance, {"read"}},
+      {"GET", "/v1/accounts/{}/statement", get_statement, {"read"}, false, {"limit", "cursor"}},
+      {"GET", "/v1/member", get_member, {"read"}},
+      {"GET", "/v1/windows/{}", get_window, {"read"}},
+      {"GET", "/v1/members", get_members},
+      {"GET", "/v1/rights", get_rights},
       {"GET", "/v1/health", get_health},
       {"GET", "/metrics", get_metrics}};
   return all;
@@ -65,11 +70,11 @@ const std::vector<Service::Route>& Service::routes() {
 void Service::handle(const HttpRequest& request, Respond respond) {
   if (const std::string_view tag = request.header("request-tag"); !tag.empty())
     respond = echoing(std::string(tag), std::move(respond));
-  if (const auto allowed = access_.check(request); !allowed)
-    return counted(no_route, std::move(respond))(refusal(allowed.error()));
+  const auto grant = access_.check(request);
+  if (!grant) return counted(no_route, std::move(respond))(refusal(grant.error()));
   for (const Route& route : routes()) {
     if (const auto part = match(route.path, request.path))
-      return serve(route, *part, request, counted(route.path, std::move(respond)));
+      return serve(route, *part, request, **grant, counted(route.path, std::move(respond)));
   }
   std::vector<std::string> known;
   for (const Route& route : routes()) known.push_back(fmt::format("{} {}", route.method, route.path));
@@ -86,12 +91,13 @@ Respond Service::counted(std::string_view path, Respond respond) {
   };
 }
 
-void Service::serve(const Route& route, std::string_view part, const HttpRequest& request, Respond respond) {
+void Service::serve(const Route& route, std::string_view part, const HttpRequest& request, const CallerRights& grant, Respond respond) {
   const bool is_read = route.method == "GET";
   if (request.method != route.method && !(is_read && request.method == "HEAD")) {
     const Problem wrong{problems::wrong_method, fmt::format("Use {}.", route.method)};
     return respond(wrong.response({{"Allow", is_read ? "GET, HEAD" : std::string(route.method)}}));
   }
+  if (const auto allowed = grant.check(route.rights); !allowed) return respond(refusal(allowed.error()));
   const auto name = TransferName::parse(part);
   const bool is_bad_account = route.path.starts_with("/v1/accounts/") && !parse_canonical_number(part);
   if (!name || is_bad_account || (name->check != 0 && !route.path.starts_with("/v1/transfers/"))) {
@@ -105,7 +111,7 @@ void Service::serve(const Route& route, std::string_view part, const HttpRequest
 
   Books& books = backend_.books;
   Exchange exchange{backend_, *name, *named ? *named : books.default_book(),
-                    backend_.runtime.now() + timeout_, std::move(respond)};
+                    backend_.runtime.now() + timeout_, std::move(respond), &grant};
   if (route.is_of_a_book && !exchange.book) return exchange.respond(backend_.failed(ReadError::unavailable));
   if (route.is_of_a_book && !*named && books.is_default_in_doubt()) {
     return exchange.respond(

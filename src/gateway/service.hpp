@@ -11,7 +11,7 @@ class Service {
  public:
   // `timeout` is for the cluster's answer to one request.
   Service(Backend backend, Access access, Duration timeout)
-      : backend_(std::move(backend)), access_(access), timeout_(timeout) {}
+      : backend_(std::move(backend)), access_(std::move(access)), timeout_(timeout) {}
 
   void handle(const HttpRequest& request, Respond respond);
 
@@ -20,7 +20,7 @@ class Service {
 
   static const std::vector<Route>& routes();
   Respond counted(std::string_view path, Respond respond);
-  void serve(const Route& route, std::string_view part, const HttpRequest& request, Respond respond);
+  void serve(const Route& route, std::string_view part, const HttpRequest& request, const CallerRights& grant, Respond respond);
 
   Backend backend_;
   Access access_;

@@ -58,7 +58,7 @@ class ClearingLedger {
   void execute(const Call& call, GatewayId signer, CallReply reply, CallResult& result);
   std::optional<RememberedCall> recall(const Call& call) const;
   void write(const Call& call, GatewayId signer, CallReply reply, CallResult& result);
-  ReadResult read(MemberIndex asker, const LedgerRead& question) const;
+  ReadResult read(GatewayId asker, const LedgerRead& question) const;
   void skip_lost_ids_of(BookId book, Time date);
   // More were due than a block may end. No verdict or reading may count them as open.
   bool has_due_holds() const { return state().due_hold(time()).has_value(); }

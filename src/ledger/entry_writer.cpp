@@ -8,12 +8,6 @@
 namespace keelhold {
 namespace {
 
-bool is_filled_in(const Entry& entry) {
-  const EntryType type = entry.type();
-  return entry.verdict == Verdict::ok &&
-         (type == EntryType::capture || type == EntryType::void_hold || type == EntryType::opening);
-}
-
 // For each of the call's entries in turn.
 void report(const Entry& entry, CallResult& result) {
   const u16 index = entry.first.index;

@@ -21,6 +21,7 @@ struct PaymentTerms {
   bool is_within_quota = true;
   bool is_hold = false;
   std::optional<MemberId> credit_member;
+  bool is_return = false;
 };
 
 // Each call operator returns the first reason to decline. It writes to the entry only if there is none.
@@ -47,6 +48,7 @@ class OperationJudge {
     if (capture.amount == Amount{0}) return Verdict::invalid;
     const auto hold = open_hold(capture.hold);
     if (!hold) return Verdict::no_open_hold;
+    if (state_.is_offer(capture.hold)) return Verdict::forbidden;
     const Amount amount = capture.amount.value_or(hold->amount);
     if (amount > hold->amount) return Verdict::exceeds_pending_amount;
     if (blocks_debits(account(hold->debit))) return Verdict::debit_blocked;
@@ -59,7 +61,7 @@ class OperationJudge {
   Verdict operator()(const VoidHold& operation) {
     const auto hold = open_hold(operation.hold);
     if (!hold) return Verdict::no_open_hold;
-    if (account(hold->credit).member != caller_) return Verdict::forbidden;
+    if (account(hold->credit).member != caller_ || state_.is_offer(operation.hold)) return Verdict::forbidden;
     name_parties(state_, *hold, caller_, entry_);
     return Verdict::ok;
   }
@@ -71,7 +73,8 @@ class OperationJudge {
     const auto row = state_.returns().find({caller_, claim.original});
     const bool has_row = row && !row->has_lapsed(entry_.time);
     return judge_payment({.of_return = judge_claim(claim, has_row ? row->returned : 0),
-                          .is_within_quota = has_row || returns_after_drops() < member_.max_returns});
+                          .is_within_quota = has_row || returns_after_drops() < member_.max_returns,
+                          .is_return = true});
   }
 
   Verdict operator()(const OpenOwnAccounts& opening) {
@@ -92,6 +95,51 @@ class OperationJudge {
 
   Verdict operator()(const CancelKey& /*cancel*/) const { return Verdict::ok; }
 
+  // The keys bind each party to a secret that the other can derive once. So money never goes to a member for
+  // whom the envelope was not sealed, and no payer can make its payee agree on a new secret for each event.
+  Verdict operator()(const MakePayment& payment) {
+    const std::chrono::seconds wait{payment.wait_seconds};
+    if (wait > limits::max_offer_wait) return Verdict::invalid;
+    const auto payee = state_.directory().of_routing(payment.routing);
+    if (!payee || !payee->has_key(payee_key_of(payment.envelope))) return Verdict::wrong_member;
+    const auto own = state_.directory().of_member(caller_);
+    if (!own || !own->has_key(payer_key_of(payment.envelope))) return Verdict::forbidden;
+
+    const bool is_offer = wait > 0s;
+    entry_.credit = payee->inbox;
+    const Verdict verdict = judge_payment(
+        {.is_within_quota = !is_offer || has_room_to_offer(payee->member), .is_hold = is_offer});
+    if (verdict != Verdict::ok) {
+      entry_.credit = 0;
+    } else if (is_offer) {
+      std::get<tail::Hold>(entry_.tail).expires_at = entry_.time + wait;
+    }
+    return verdict;
+  }
+
+  Verdict operator()(const AcceptOffer& acceptance) {
+    const auto offer = open_hold(acceptance.offer);
+    if (!offer) return Verdict::no_open_hold;
+    if (!may_answer(*offer)) return Verdict::forbidden;
+    if (!state_.accounts().has(acceptance.credit) || acceptance.credit == offer->debit)
+      return Verdict::invalid;
+    if (account(acceptance.credit).member != caller_) return Verdict::forbidden;
+    if (blocks_debits(account(offer->debit))) return Verdict::debit_blocked;
+    if (const Verdict verdict = judge_credit(account(acceptance.credit)); verdict != Verdict::ok)
+      return verdict;
+    name_parties(state_, *offer, caller_, entry_);
+    entry_.credit = acceptance.credit;
+    return Verdict::ok;
+  }
+
+  Verdict operator()(const RejectOffer& rejection) {
+    const auto offer = open_hold(rejection.offer);
+    if (!offer) return Verdict::no_open_hold;
+    if (!may_answer(*offer)) return Verdict::forbidden;
+    name_parties(state_, *offer, caller_, entry_);
+    return Verdict::ok;
+  }
+
  private:
   AccountRow account(AccountId number) const { return state_.accounts()[number]; }
   bool is_suspended(const AccountRow& row) const { return state_.members()[row.member].is_suspended(); }
@@ -111,7 +159,12 @@ class OperationJudge {
     if (blocks_debits(debit)) return Verdict::debit_blocked;
     if (debit.available() < entry_.amount) return Verdict::insufficient_funds;
     if (credit.member != caller_ && exceeds_cap(terms.is_hold)) return Verdict::exceeds_net_debit_cap;
-    if (!terms.is_within_quota) return Verdict::exceeds_quota;
+    if (!terms.is_within_quota || exceeds_key_limit()) return Verdict::exceeds_quota;
+    // Before anything that would tell whose the account is. A return goes back to where the payment came
+    // from.
+    if (credit.member != caller_ && !terms.is_return &&
+        !state_.directory().is_reachable(credit.member, entry_.credit))
+      return Verdict::credit_blocked;
     const MemberId payee = state_.members()[credit.member].id;
     if (terms.credit_member.value_or(payee) != payee) return Verdict::wrong_member;
     const Verdict verdict = judge_credit(credit);
@@ -125,6 +178,23 @@ class OperationJudge {
     const __int128 debt =
         state_.counters().version >= 3 ? state_.highest_debt(caller_, is_hold) : member_.debt.value();
     return debt > __int128{member_.net_debit_cap} - entry_.amount;
+  }
+
+  bool exceeds_key_limit() const {
+    const KeyIndex index = state_.keys().of_gateway(entry_.first.signer);
+    if (index == no_key) return false;
+    const KeyRow key = state_.keys()[index];
+    return key.has_limit && key.paid.value() + entry_.amount > key.max_paid;
+  }
+
+  // A payee gets no more of the payer's holds than remain free. So one that is silent leaves half of them,
+  // and all of a payer's offers together can still expire in one block.
+  bool has_room_to_offer(MemberIndex payee) const {
+    return member_.holds + state_.open_offers(caller_, payee) < member_.max_holds;
+  }
+
+  bool may_answer(const HoldRow& hold) const {
+    return state_.is_offer(hold.position) && account(hold.credit).member == caller_;
   }
 
   Verdict judge_credit(const AccountRow& row) const {
@@ -174,37 +244,61 @@ SequenceNumber next_sequence(const LedgerState& state, MemberId id) {
 
 void describe(const CallOperation& operation, MemberId caller, Entry& entry) {
   entry.first_member = caller;
-  std::visit(Overloaded{
-                 [&](const MakeTransfer& transfer) {
-                   describe_payment(transfer, entry);
-                   entry.tail = tail::Transfer{transfer.details};
-                 },
-                 [&](const PlaceHold& hold) {
-                   describe_payment(hold.transfer, entry);
-                   entry.tail =
-                       tail::Hold{.timeout_seconds = hold.timeout_seconds, .details = hold.transfer.details};
-                 },
-                 [&](const CaptureHold& capture) {
-                   entry.amount = capture.amount.value_or(0);
-                   entry.tail = tail::Capture{capture.hold, !capture.amount};
-                 },
-                 [&](const VoidHold& hold) { entry.tail = tail::Void{hold.hold}; },
-                 [&](const ReturnPayment& payment) {
-                   describe_payment(payment, entry);
-                   entry.tail = tail::Return{payment.details};
-                 },
-                 [&](const OpenOwnAccounts& opening) {
-                   entry.amount = opening.count;
-                   entry.reference = opening.reference;
-                   entry.tail = tail::Opening{caller};
-                 },
-                 [&](const SetAccountState& change) {
-                   entry.credit = change.account;
-                   entry.tail = tail::State{change.state};
-                 },
-                 [&](const CancelKey& /*cancel*/) { entry.tail = tail::Cancellation{}; },
-             },
-             operation);
+  std::visit(
+      Overloaded{
+          [&](const MakeTransfer& transfer) {
+            describe_payment(transfer, entry);
+            entry.tail = tail::Transfer{transfer.details};
+          },
+          [&](const PlaceHold& hold) {
+            describe_payment(hold.transfer, entry);
+            entry.tail =
+                tail::Hold{.timeout_seconds = hold.timeout_seconds, .details = hold.transfer.details};
+          },
+          [&](const CaptureHold& capture) {
+            entry.amount = capture.amount.value_or(0);
+            entry.tail = tail::Capture{capture.hold, !capture.amount};
+          },
+          [&](const VoidHold& hold) { entry.tail = tail::Void{hold.hold}; },
+          [&](const ReturnPayment& payment) {
+            describe_payment(payment, entry);
+            entry.tail = tail::Return{payment.details};
+          },
+          [&](const OpenOwnAccounts& opening) {
+            entry.amount = opening.count;
+            entry.reference = opening.reference;
+            entry.tail = tail::Opening{caller};
+          },
+          [&](const SetAccountState& change) {
+            entry.credit = change.account;
+            entry.tail = tail::State{change.state};
+          },
+          [&](const CancelKey& /*cancel*/) { entry.tail = tail::Cancellation{}; },
+          [&](const MakePayment& payment) {
+            entry.debit = payment.debit;
+            entry.amount = payment.amount;
+            entry.reference = payment.reference;
+            PaymentDetails details{std::nullopt, payment.end_to_end_id, payment.remittance};
+            PaymentRoute route{payment.routing, payment.envelope};
+            if (payment.wait_seconds == 0) {
+              entry.tail = tail::Transfer{std::move(details), std::move(route)};
+            } else {
+              entry.tail = tail::Hold{payment.wait_seconds, {}, std::move(details), std::move(route)};
+            }
+          },
+          [&](const AcceptOffer& answer) { entry.tail = tail::Capture{answer.offer, true, answer.credit}; },
+          [&](const RejectOffer& answer) { entry.tail = tail::Void{answer.offer, answer.code}; },
+      },
+      operation);
+}
+
+bool may_make(const LedgerState& state, GatewayId signer, MemberIndex member, const Call& call) {
+  const KeyIndex key = state.keys().of_gateway(signer);
+  const bool is_listed = state.directory().is_listed(member);
+  return std::ranges::all_of(call.operations, [&](const CallOperation& operation) {
+    return (is_listed || !needs_version_3(operation)) &&
+           (key == no_key || allows(state.keys()[key].rights, operation));
+  });
 }
 
 void judge(const LedgerState& state, MemberIndex caller, const CallOperation& operation, Entry& entry) {

@@ -9,6 +9,10 @@
 
 namespace keelhold {
 
+// Whether the signer's key has the rights for the call, and its member is listed if the call needs that. So
+// nothing but the operators' orders puts an entry of version 3 into the feed of a member that is not listed.
+bool may_make(const LedgerState& state, GatewayId signer, MemberIndex member, const Call& call);
+
 // Puts into the entry what was sent, which is all that a decline holds. `caller` is the member.
 void describe(const CallOperation& operation, MemberId caller, Entry& entry);
 

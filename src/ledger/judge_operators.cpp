@@ -38,14 +38,31 @@ class ActionJudge {
 
   bool operator()(const ReadmitGateway& action) { return (*this)(action.admission, action.stop); }
 
-  bool operator()(const AdmitGateway& action, Position stop = no_position) {
-    entry_.tail = tail::Admission{action.gateway, action.institution, action.key};
+  bool operator()(const AdmitWithRights& action) {
+    if (!(*this)(action.admission, action.stop, action.rights)) return false;
+    std::vector<GatewayId>& sharers = std::get<tail::Admission>(entry_.tail).sharers;
+    const auto& [gateway, institution, key] = action.admission;
+    for (const GatewayId other : state_.holders_of(key)) {
+      if (other != gateway && state_.books()[other].key == key &&
+          sharers.size() < limits::sharers_per_admission)
+        sharers.push_back(other);
+    }
+    return true;
+  }
+
+  bool operator()(const AdmitGateway& action, Position stop = no_position,
+                  const std::optional<KeyRights>& rights = std::nullopt) {
+    entry_.tail = tail::Admission{action.gateway, action.institution, action.key, rights};
     entry_.amount = stop + 1;  // 0 for none
     if (stop != (action.gateway < books() ? state_.books()[action.gateway].last_stop : no_position))
       return false;
     // It may have been signed before its key was stopped, under any number.
     if (const auto of_key = state_.last_stop_of(action.key);
         of_key && (stop == no_position || stop < *of_key))
+      return false;
+    // A routine change of key must not give a narrowed gateway every right.
+    if (!rights && state_.keys().of_gateway(action.gateway) != no_key &&
+        state_.keys().index_of(action.key) == no_key)
       return false;
     if (action.gateway > books() || action.gateway >= limits::gateways) return false;
     // A gateway may read its book, so it must never pass to another member.
@@ -92,10 +109,34 @@ class ActionJudge {
     return action.version == state_.counters().version + 1;
   }
 
+  bool operator()(const ListMember& action) {
+    const Listing& listing = action.listing;
+    entry_.tail = tail::Listed{action.member, listing};
+    if (!is_routing_number(listing.routing) || listing.name.empty() || listing.envelope_key == PublicKey{})
+      return false;
+    if (!owns(action.member, listing.inbox) || state_.accounts()[listing.inbox].state == AccountState::closed)
+      return false;
+    const auto holder = state_.directory().of_routing(listing.routing);
+    return (!holder || state_.members()[holder->member].id == action.member) && concerns(action.member);
+  }
+
+  bool operator()(const FundMember& action) {
+    const AccountId account = std::visit([](const auto& order) { return order.account; }, action.order);
+    if (std::visit(*this, action.order) && owns(action.member, account)) return true;
+    entry_.first_member.reset();
+    entry_.first_is_payee = false;
+    entry_.tail = std::holds_alternative<FundAccount>(action.order) ? EntryTail(tail::Funding{action.member})
+                                                                    : tail::Defunding{action.member};
+    return false;
+  }
+
  private:
   u64 accounts() const { return state_.accounts().size(); }
   u64 books() const { return state_.books().size(); }
   bool is_member(MemberId member) const { return state_.index_of(member).has_value(); }
+  bool owns(MemberId member, AccountId account) const {
+    return state_.accounts().has(account) && state_.owner_of(account).id == member;
+  }
   MemberId member_of(GatewayId gateway) const { return state_.members()[state_.books()[gateway].member].id; }
 
   template <class Action>

@@ -1,5 +1,7 @@
 #include "ledger/ledger_reads.hpp"
 
+#include "base/overloaded.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -55,10 +57,48 @@ ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadWindow&
   return WindowReading{.state = *stage, .entry = window.first_entry + asker};
 }
 
+std::optional<ListingRow> find_listing(const LedgerState& state, const ReadListing& read) {
+  const ListingTable& directory = state.directory();
+  if (read.by == ReadListing::By::routing) return directory.of_routing(read.number);
+  if (read.by == ReadListing::By::place)
+    return read.number < directory.size() ? std::optional(directory[read.number]) : std::nullopt;
+  const auto member = state.index_of(read.number);
+  return member ? directory.of_member(*member) : std::nullopt;
+}
+
+ReadResult answer(const LedgerState& state, MemberIndex /*asker*/, const ReadListing& read) {
+  const auto row = find_listing(state, read);
+  if (!row) return DeclinedRead{Verdict::invalid};
+  return ListingReading{state.members()[row->member].id, listing_in(*row), row->former_key,
+                        state.directory().changed_at()};
+}
+
+ReadResult rights_of(const LedgerState& state, GatewayId gateway) {
+  const KeyIndex index = state.keys().of_gateway(gateway);
+  const KeyRow key = index != no_key ? state.keys()[index] : KeyRow{};
+  return RightsReading{{key.rights, only_if(key.has_limit, key.max_paid)}, key.paid};
+}
+
 }  // namespace
 
-ReadResult answer_read(const LedgerState& state, MemberIndex asker, const LedgerRead& read) {
-  return std::visit([&](const auto& kind) { return answer(state, asker, kind); }, read);
+ReadResult answer_read(const LedgerState& state, GatewayId asker, const LedgerRead& read) {
+  return std::visit(
+      Overloaded{[&](const ReadRights& /*kind*/) { return rights_of(state, asker); },
+                 [&](const auto& kind) { return answer(state, state.books()[asker].member, kind); }},
+      read);
+}
+
+std::optional<MembersReport> report_on(const LedgerState& state, const ShowMembers& query) {
+  MembersReport report;
+  for (MemberIndex index = query.first_member;
+       index < state.members().size() && report.members.size() < MembersReport::max_members; ++index) {
+    const MemberRow& member = state.members()[index];
+    const auto row = state.directory().of_member(index);
+    report.members.push_back({reading_of(state, member), Sum{} += state.highest_debt(index, false),
+                              member.accounts, member.holds, member.returns,
+                              row ? std::optional(listing_in(*row)) : std::nullopt});
+  }
+  return report;
 }
 
 std::optional<WindowReport> report_on(const LedgerState& state, const ShowWindow& query) {

@@ -1,5 +1,6 @@
 #include "ledger/ledger_replay.hpp"
 
+#include "ledger/judge.hpp"
 #include "ledger/ledger_reads.hpp"
 #include "protocol/recorded_action.hpp"
 
@@ -12,6 +13,8 @@ Expected<> LedgerReplay::add(ByteView entry) {
     if (counters.version > newest_ledger_version) return failure("the journal goes on in a later release");
     const auto decoded = decode_entry(entry);
     KEELHOLD_TRY(decoded);
+    if (decoded->needs_version_3() && counters.version < 3)
+      return failure("an entry is ahead of the ledger's version");
     const bool may_go_back = decoded->type() == EntryType::set_time && decoded->verdict == Verdict::ok;
     const Time block_time = may_go_back ? Time{Duration(decoded->amount)} : decoded->time;
     if (!is_date(decoded->time) || !is_date(block_time) || block_time < counters.last_time) {
@@ -78,6 +81,7 @@ bool LedgerReplay::redo(const Entry& entry) {
     case EntryType::window_settled:
     case EntryType::set_time:
     case EntryType::version:
+    case EntryType::listing:
       if (const auto action = recorded_action(entry)) return redo_numbered(*action, entry.time);
   }
   return false;
@@ -94,7 +98,8 @@ bool LedgerReplay::redo_call(const Entry& entry) {
   call_.atomic = side.atomic;
   const LedgerState& state = writer_.state();
   if (!is_well_formed(call_) || !state.gateway(side.signer)) return false;
-  if (!may_use_book(state, state.books()[side.signer].member, side.book)) return false;
+  const MemberIndex member = state.books()[side.signer].member;
+  if (!may_use_book(state, member, side.book) || !may_make(state, side.signer, member, call_)) return false;
   if (state.ring().slot_of(side.book, side.key)) return false;
   if (state.due_hold(entry.time)) return false;
   writer_.write_call(side.signer, call_, result_);

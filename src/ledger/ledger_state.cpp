@@ -28,6 +28,7 @@ Expected<LedgerState> LedgerState::from(const Format1State& old, const CallRing:
   state.ring_ = CallRing(ring);
   state.holds_ = IndexedTable<HoldRow>(ring.seed);
   state.returns_ = IndexedTable<ReturnRow>(ring.seed);
+  state.hold_terms_ = IndexedTable<HoldTermsRow>(ring.seed);
   state.counters_ = {.version = version,
                      .journal_size = old.journal_size,
                      .next_serial = old.next_serial,
@@ -115,6 +116,16 @@ std::optional<GatewayId> LedgerState::find_key(const FindKey& query) const {
 std::optional<ReturnRow> LedgerState::lapsed_return(MemberIndex member, Time now, std::size_t skip) const {
   const auto row = returns_.lowest(member, skip);
   return row && row->has_lapsed(now) ? row : std::nullopt;
+}
+
+u64 LedgerState::open_offers(MemberIndex payer, MemberIndex payee) const {
+  const auto found = open_offers_.find({payer, payee});
+  return found != open_offers_.end() ? found->second : 0;
+}
+
+void LedgerState::count_offer(const HoldRow& offer, int direction) {
+  const std::pair parties(accounts_[offer.debit].member, accounts_[offer.credit].member);
+  if ((open_offers_[parties] += direction) == 0) open_offers_.erase(parties);
 }
 
 void LedgerState::add_member(MemberId member) {

@@ -8,6 +8,7 @@
 #include "ledger/call_ring.hpp"
 #include "ledger/format1_state.hpp"
 #include "ledger/indexed_table.hpp"
+#include "ledger/member_tables.hpp"
 #include "protocol/command_result.hpp"
 #include "protocol/entry.hpp"
 #include "protocol/operator_command.hpp"
@@ -33,8 +34,8 @@ struct LedgerCounters {
   std::optional<Time> recovery_date;
 };
 
-// Accounts, members, books, holds, returns and windows: a pure function of the entries applied. It decides
-// nothing: see judge.hpp. Movable.
+// Accounts, members, listings, books, keys, holds, returns and windows: a pure function of the entries
+// applied. It decides nothing: see judge.hpp. Movable.
 class LedgerState {
  public:
   // A return first drops up to this many of its member's lapsed rows. More than one, so that the table
@@ -65,6 +66,12 @@ class LedgerState {
   const IndexedTable<ReturnRow>& returns() const { return returns_; }
   const TableOf<WindowRow>& closed_windows() const { return windows_; }  // window n is row n - 1
   const CallRing& ring() const { return ring_; }
+  const ListingTable& directory() const { return directory_; }
+  const RightsTable& keys() const { return keys_; }
+  const IndexedTable<HoldTermsRow>& hold_terms() const { return hold_terms_; }
+
+  bool is_offer(Position hold) const { return hold_terms_.find(hold).value_or(HoldTermsRow{}).is_offer; }
+  u64 open_offers(MemberIndex payer, MemberIndex payee) const;
 
   Position next_position() const { return positions_.number_of(counters_.journal_size); }
   // The first to expire, if it is due.
@@ -109,6 +116,9 @@ class LedgerState {
   Expected<> check_holds() const;
   Expected<> check_members() const;
   Expected<> check_books() const;
+  Expected<> index_member_tables();
+  // By 1 or -1.
+  void count_offer(const HoldRow& offer, int direction);
 
   LedgerCounters counters_;
   Numbering positions_;
@@ -127,6 +137,11 @@ class LedgerState {
   IndexedTable<ReturnRow> returns_;
   TableOf<WindowRow> windows_;
   CallRing ring_;
+  ListingTable directory_;
+  RightsTable keys_;
+  IndexedTable<HoldTermsRow> hold_terms_;
+  // Over that table: by payer and payee.
+  boost::unordered_flat_map<std::pair<MemberIndex, MemberIndex>, u64> open_offers_;
 };
 
 }  // namespace keelhold

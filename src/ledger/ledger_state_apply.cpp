@@ -42,21 +42,29 @@ class LedgerState::Applier {
       end_hold(state_.next_position());
     } else {
       pay(-1, entry_.first.previous, entry_.second.previous);
+      state_.keys_.charge(signing_key(), -__int128{entry_.amount});
     }
   }
 
   // Each of these is for an `ok` entry.
 
-  void operator()(const tail::Transfer& /*tail*/) { pay(); }
+  void operator()(const tail::Transfer& /*tail*/) {
+    pay();
+    state_.keys_.charge(signing_key(), entry_.amount);
+  }
 
   void operator()(const tail::Hold& tail) {
     const HoldRow hold{position_, entry_.debit, entry_.credit, entry_.amount, counters_.era, tail.expires_at};
     state_.holds_.insert(hold);
     reserve(hold, 1);
+    const HoldTermsRow terms{position_, state_.open_window(), signing_key(), tail.route.has_value()};
+    if (terms.is_offer || terms.key_charged != no_key) state_.hold_terms_.insert(terms);
+    if (terms.is_offer) state_.count_offer(hold, 1);
+    state_.keys_.charge(terms.key_charged, hold.amount);
   }
 
   void operator()(const tail::Capture& tail) {
-    end_hold(tail.hold);
+    end_hold(tail.hold, entry_.amount);
     pay();
   }
 
@@ -74,6 +82,7 @@ class LedgerState::Applier {
     state_.returns_.insert(row);
     ++first_member().returns;
     pay();
+    state_.keys_.charge(signing_key(), entry_.amount);
   }
 
   void operator()(const tail::Opening& /*tail*/) {
@@ -114,6 +123,10 @@ class LedgerState::Applier {
       // admission.
       book.admissions += 1 + static_cast<u64>(entry_.time.time_since_epoch().count());
     });
+    if (!tail.rights) return state_.keys_.bind(tail.gateway, tail.key);
+    state_.keys_.set(tail.key, *tail.rights);
+    for (const GatewayId holder : state_.holders_of(tail.key))
+      state_.keys_.bind(holder, state_.books_[holder].key);
   }
 
   void operator()(const tail::Revocation& tail) {
@@ -155,6 +168,7 @@ class LedgerState::Applier {
   void operator()(const tail::WindowClosed& /*tail*/) {
     const auto members = static_cast<u32>(state_.members_.size());
     state_.windows_.push_back({position_ - members, members});
+    state_.keys_.begin_window();
   }
 
   void operator()(const tail::WindowSettled& tail) {
@@ -183,9 +197,12 @@ class LedgerState::Applier {
     counters_.recovery_date = tail.date;
   }
 
+  void operator()(const tail::Listed& tail) { state_.directory_.set(first_index(), tail.listing, position_); }
+
  private:
   MemberIndex first_index() const { return state_.member_indexes_.at(*entry_.first_member); }
   MemberRow& first_member() const { return state_.members_[first_index()]; }
+  KeyIndex signing_key() const { return state_.keys_.of_gateway(entry_.first.signer); }
   // Otherwise an id is a serial.
   bool ids_used() const { return entry_.first.is_of_call() || entry_.type() == EntryType::void_ids; }
 
@@ -237,7 +254,17 @@ class LedgerState::Applier {
   }
 
   void pay() { pay(1, index_, index_); }
-  void end_hold(Position hold) { reserve(state_.holds_.erase(hold), -1); }
+
+  void end_hold(Position position, Amount paid = 0) {
+    const HoldRow hold = state_.holds_.erase(position);
+    reserve(hold, -1);
+    if (!state_.hold_terms_.find(position)) return;
+    const HoldTermsRow terms = state_.hold_terms_.erase(position);
+    if (terms.is_offer) state_.count_offer(hold, -1);
+    // Otherwise the last window's holds would enlarge this one's limit.
+    if (terms.window == state_.open_window())
+      state_.keys_.charge(terms.key_charged, __int128{paid} - hold.amount);
+  }
 
   // Adds `change`, modulo 2^64, to the balance. Returns the account's member.
   MemberRow& post(AccountId number, Amount change, Position newest_entry) {

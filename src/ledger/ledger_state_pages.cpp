@@ -1,10 +1,17 @@
 // LedgerState as pages of a checkpoint, and what must hold of pages that a disk or a peer gave.
 
+#include "base/versioned.hpp"
 #include "ledger/ledger_state.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
 namespace {
+
+struct MemberTableSizes {
+  u64 listings = 0;
+  u64 keys = 0;
+  u64 hold_terms = 0;
+};
 
 // The first page. The tables follow in the order of share_into(), each from a fresh page.
 struct Contents {
@@ -21,6 +28,7 @@ struct Contents {
   u64 stopped_keys = 0;
   Numbering positions;
   Numbering account_numbers;
+  Appended<MemberTableSizes> member_tables;  // once one has a row, which takes version 3
 };
 
 // Far beyond any real count, and far enough from the end of the range that nothing overflows.
@@ -79,15 +87,23 @@ Expected<LedgerState> LedgerState::restore(UnreadPages& unread, const IndexSeed&
       restore_into(state.ring_, contents->calls, unread, CallRing::Shape{contents->ring_capacity, seed}));
   KEELHOLD_TRY(restore_into(state.former_keys_, contents->former_keys, unread));
   KEELHOLD_TRY(restore_into(state.stopped_keys_, contents->stopped_keys, unread));
+  const MemberTableSizes sizes = contents->member_tables.value.value_or(MemberTableSizes{});
+  KEELHOLD_TRY(restore_into(state.directory_, sizes.listings, unread, members.size()));
+  KEELHOLD_TRY(restore_into(state.keys_, sizes.keys, unread));
+  KEELHOLD_TRY(restore_into(state.hold_terms_, sizes.hold_terms, unread, seed));
   KEELHOLD_TRY(state.index_keys());
   KEELHOLD_TRY(state.check_accounts());
   KEELHOLD_TRY(state.check_holds());
   KEELHOLD_TRY(state.check_members());
   KEELHOLD_TRY(state.check_books());
+  KEELHOLD_TRY(state.index_member_tables());
   return state;
 }
 
 void LedgerState::share_into(Snapshot& snapshot) {
+  Appended<MemberTableSizes> member_tables;
+  if (directory_.size() + keys_.size() > 0)
+    member_tables.value = {directory_.size(), keys_.size(), hold_terms_.size()};
   snapshot.push_back(std::make_shared<const Bytes>(encode(Contents{.counters = counters_,
                                                                    .accounts = accounts_.size(),
                                                                    .members = members_.size(),
@@ -100,7 +116,8 @@ void LedgerState::share_into(Snapshot& snapshot) {
                                                                    .former_keys = former_keys_.size(),
                                                                    .stopped_keys = stopped_keys_.size(),
                                                                    .positions = positions_,
-                                                                   .account_numbers = accounts_.numbers})));
+                                                                   .account_numbers = accounts_.numbers,
+                                                                   .member_tables = member_tables})));
   accounts_.rows.share_into(snapshot);
   TableOf<MemberRow> members;
   for (const MemberRow& row : members_) members.push_back(row);
@@ -113,6 +130,9 @@ void LedgerState::share_into(Snapshot& snapshot) {
   ring_.share_into(snapshot);
   former_keys_.share_into(snapshot);
   stopped_keys_.share_into(snapshot);
+  directory_.share_into(snapshot);
+  keys_.share_into(snapshot);
+  hold_terms_.share_into(snapshot);
 }
 
 Expected<> LedgerState::index_keys() {
@@ -125,6 +145,26 @@ Expected<> LedgerState::index_keys() {
   for (u64 place = 0; place < stopped_keys_.size(); ++place) {
     const StoppedKeyRow stopped = stopped_keys_[place];
     last_stops_[stopped.key] = stopped.stop;
+  }
+  return {};
+}
+
+Expected<> LedgerState::index_member_tables() {
+  for (u64 place = 0; place < directory_.size(); ++place) {
+    const ListingRow row = directory_[place];
+    if (!accounts_.has(row.inbox) || accounts_[row.inbox].member != row.member)
+      return failure("listing {} has an impossible inbox", place);
+  }
+  for (KeyIndex index = 0; index < keys_.size(); ++index) {
+    if (!is_sound(keys_[index].paid)) return failure("a key has paid an impossible sum");
+  }
+  for (GatewayId gateway = 0; gateway < books_.size(); ++gateway) keys_.bind(gateway, books_[gateway].key);
+  for (u64 place = 0; place < hold_terms_.size(); ++place) {
+    const HoldTermsRow terms = hold_terms_[place];
+    const auto hold = holds_.find(terms.position);
+    if (!hold || (terms.key_charged != no_key && terms.key_charged >= keys_.size()))
+      return failure("the hold at position {} has impossible terms", terms.position);
+    if (terms.is_offer) count_offer(*hold, 1);
   }
   return {};
 }

@@ -31,6 +31,12 @@ void prefetch_operation(const LedgerState& state, const Call& call, std::size_t 
                  [](const OpenOwnAccounts& /*kind*/) {},
                  [&](const SetAccountState& kind) { prefetch_row(state.accounts(), kind.account, stage); },
                  [](const CancelKey& /*kind*/) {},
+                 [&](const MakePayment& kind) { prefetch_row(state.accounts(), kind.debit, stage); },
+                 [&](const AcceptOffer& kind) {
+                   hold(kind.offer);
+                   prefetch_row(state.accounts(), kind.credit, stage);
+                 },
+                 [&](const RejectOffer& kind) { hold(kind.offer); },
              },
              call.operations[index]);
 }

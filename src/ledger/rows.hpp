@@ -109,6 +109,51 @@ struct HoldRow {
   bool is_due(u64 present_era, Time now) const { return era < present_era || expires_at <= now; }
 };
 
+// A key's place in RightsTable.
+using KeyIndex = u32;
+inline constexpr KeyIndex no_key = ~KeyIndex{0};
+
+// What version 3 adds to a hold that is an offer, or was signed by a key with named rights.
+struct HoldTermsRow {
+  static constexpr std::size_t encoded_bytes = 21;
+
+  Position position = 0;
+  WindowNumber window = 0;  // in which it was placed
+  KeyIndex key_charged = no_key;
+  bool is_offer = false;
+
+  Position key() const { return position; }
+  static u32 queue() { return 0; }
+  Position rank() const { return position; }
+};
+
+struct ListingRow {
+  static constexpr std::size_t encoded_bytes = 159;
+
+  MemberIndex member = 0;
+  RoutingNumber routing = 0;
+  std::array<u8, limits::name_bytes> name{};  // padded with zeros
+  AccountId inbox = 0;
+  bool is_inbox_only = false;
+  PublicKey key{};
+  // Gateways learn of a new key some seconds late, and seal with this one until then.
+  PublicKey former_key{};
+  Position position = 0;  // of its last entry
+
+  bool has_key(const PublicKey& named) const { return named == key || named == former_key; }
+};
+
+// A key whose rights an order has named.
+struct KeyRow {
+  static constexpr std::size_t encoded_bytes = 60;
+
+  PublicKey key{};
+  Rights rights;
+  bool has_limit = false;
+  Amount max_paid = 0;
+  Sum paid;  // or reserved, in the open window
+};
+
 // How much of one payment has been returned.
 struct ReturnRow {
   static constexpr std::size_t encoded_bytes = 28;

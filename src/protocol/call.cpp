@@ -16,6 +16,11 @@ bool is_well_formed(const CallOperation& operation, bool is_atomic) {
           [&](const OpenOwnAccounts& /*kind*/) { return !is_atomic; },
           [&](const SetAccountState& /*kind*/) { return !is_atomic; },
           [&](const CancelKey& /*kind*/) { return !is_atomic; },
+          [&](const MakePayment& kind) {
+            return !is_atomic && has_valid_texts(kind.envelope, kind.end_to_end_id, kind.remittance);
+          },
+          [&](const AcceptOffer& /*kind*/) { return !is_atomic; },
+          [&](const RejectOffer& kind) { return !is_atomic && is_return_code(kind.code); },
       },
       operation);
 }
@@ -26,14 +31,44 @@ MakeTransfer transfer_in(const Entry& entry, const PaymentDetails& details) {
 
 }  // namespace
 
+Right right_for(const CallOperation& operation) {
+  constexpr std::array<Right, 11> by_operation{
+      &Rights::pay,      &Rights::pay, &Rights::answer, &Rights::answer, &Rights::pay,   &Rights::accounts,
+      &Rights::accounts, nullptr,      &Rights::pay,    &Rights::answer, &Rights::answer};
+  static_assert(by_operation.size() == std::variant_size_v<CallOperation>);
+  return by_operation[operation.index()];
+}
+
+bool allows(const Rights& rights, const CallOperation& operation) {
+  const Right right = right_for(operation);
+  return right != nullptr ? rights.*right : rights.pay || rights.answer || rights.accounts;
+}
+
 bool is_well_formed(const Call& call) {
   return !call.operations.empty() && call.operations.size() <= limits::operations_per_call &&
          std::ranges::all_of(call.operations,
                              [&](const CallOperation& one) { return is_well_formed(one, call.atomic); });
 }
 
+std::optional<MakePayment> payment_of(const Entry& entry) {
+  const PaymentRoute* route = entry.route();
+  if (route == nullptr) return std::nullopt;
+  const auto* offer = std::get_if<tail::Hold>(&entry.tail);
+  const PaymentDetails& details =
+      offer != nullptr ? offer->details : std::get<tail::Transfer>(entry.tail).details;
+  return MakePayment{entry.debit,
+                     entry.amount,
+                     entry.reference,
+                     route->routing,
+                     offer != nullptr ? offer->timeout_seconds : 0,
+                     details.end_to_end_id,
+                     details.remittance,
+                     route->envelope};
+}
+
 std::optional<CallOperation> operation_of(const Entry& entry) {
   if (!entry.first.is_of_call()) return std::nullopt;
+  if (auto payment = payment_of(entry)) return std::move(*payment);
   switch (entry.type()) {
     case EntryType::transfer:
       return transfer_in(entry, std::get<tail::Transfer>(entry.tail).details);
@@ -43,10 +78,14 @@ std::optional<CallOperation> operation_of(const Entry& entry) {
     }
     case EntryType::capture: {
       const auto& capture = std::get<tail::Capture>(entry.tail);
+      if (capture.accepted_into) return AcceptOffer{capture.hold, *capture.accepted_into};
       return CaptureHold{capture.hold, capture.is_whole ? std::nullopt : std::optional(entry.amount)};
     }
-    case EntryType::void_hold:
-      return VoidHold{std::get<tail::Void>(entry.tail).hold};
+    case EntryType::void_hold: {
+      const auto& [hold, code] = std::get<tail::Void>(entry.tail);
+      if (code) return RejectOffer{hold, *code};
+      return VoidHold{hold};
+    }
     case EntryType::return_payment:
       return ReturnPayment{entry.debit, entry.credit, entry.amount, entry.reference,
                            std::get<tail::Return>(entry.tail).details};
@@ -72,6 +111,7 @@ std::optional<CallOperation> operation_of(const Entry& entry) {
     case EntryType::set_time:
     case EntryType::version:
     case EntryType::recovery:
+    case EntryType::listing:
       break;
   }
   return std::nullopt;

@@ -4,7 +4,7 @@
 
 #include "base/hash.hpp"
 #include "base/signature.hpp"
-#include "protocol/clearing.hpp"
+#include "protocol/members.hpp"
 #include "protocol/verdict.hpp"
 
 namespace keelhold {
@@ -13,11 +13,11 @@ namespace keelhold {
 // was never executed: a copy of it may have been.
 enum class Disposition : u8 {
   executed,
-  known,            // the call's key has entries already: fetch them, and compare them with the call
-  behind,           // `read_to` is not among the ids that the ledger remembers: read on, and look again
-  not_admitted,     // another key, a revoked gateway, an earlier admission, or another member's book
-  malformed,        // the body breaks a rule of read_body()
-  too_early,        // it needs a later version, serial or window, or a window to be settled first
+  known,         // the call's key has entries already: fetch them, and compare them with the call
+  behind,        // `read_to` is not among the ids that the ledger remembers: read on, and look again
+  not_admitted,  // another key, a revoked gateway, an earlier admission, another member's book, or no right
+  malformed,     // the body breaks a rule of read_body()
+  too_early,     // it needs a later version, serial or window, or a window to be settled first
   decided_earlier,  // its serial is spent
   already,          // its target is stopped, or its window closed
   undone,           // its target has been resumed or admitted since it was signed
@@ -121,7 +121,24 @@ struct WindowReading {
   bool operator==(const WindowReading&) const = default;
 };
 
-using ReadResult = std::variant<DeclinedRead, BalanceReading, MemberReading, BookReading, WindowReading>;
+struct ListingReading {
+  MemberId member = 0;
+  Listing listing;
+  PublicKey former_key{};   // its envelope key before that, which is still good. At first the same
+  Position changed_at = 0;  // the last entry that changed any listing
+
+  bool operator==(const ListingReading&) const = default;
+};
+
+struct RightsReading {
+  KeyRights key;
+  Sum paid;  // or reserved, in the open window. It is counted only once an order has named the key's rights
+
+  bool operator==(const RightsReading&) const = default;
+};
+
+using ReadResult = std::variant<DeclinedRead, BalanceReading, MemberReading, BookReading, WindowReading,
+                                ListingReading, RightsReading>;
 
 struct GatewayResult {
   // `executed`, with a result for each call and read; or not_admitted, too_early or malformed, with none.
@@ -164,6 +181,26 @@ struct GatewayReport {
   bool operator==(const GatewayReport&) const = default;
 };
 
+struct MemberFigures {
+  MemberReading reading;
+  Sum highest_debt;  // what its cap is compared with
+  // What counts against its quotas.
+  u64 accounts = 0;
+  u64 holds = 0;
+  u64 returns = 0;
+  std::optional<Listing> listing;
+
+  bool operator==(const MemberFigures&) const = default;
+};
+
+struct MembersReport {
+  static constexpr std::size_t max_members = 512;
+
+  std::vector<MemberFigures> members;  // from ShowMembers::first_member on
+
+  bool operator==(const MembersReport&) const = default;
+};
+
 // For a numbered, a stop or a clerk's command. A handover's has only a disposition and a position.
 struct OperatorResult {
   Disposition disposition = Disposition::executed;
@@ -171,7 +208,7 @@ struct OperatorResult {
   Position position = 0;          // of its entry; if it wrote none, the next
   u64 next_serial = 0;
   AccountId first_account = 0;  // of an `ok` opening
-  std::variant<std::monostate, WindowReport, MemberReading, GatewayReport> report;
+  std::variant<std::monostate, WindowReport, MemberReading, GatewayReport, MembersReport> report;
 
   bool operator==(const OperatorResult&) const = default;
 };

@@ -1,5 +1,7 @@
 #include "protocol/entry.hpp"
 
+#include "base/overloaded.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -11,7 +13,8 @@ u8 flags_of(const Entry& entry) {
 }
 
 EntryHead head_of(const Entry& entry, std::size_t tail_bytes) {
-  return {.length = static_cast<u16>(EntryFrame::encoded_bytes + tail_bytes),
+  return {.format = entry.needs_version_3() ? version_3_format_byte : entry_format_byte,
+          .length = static_cast<u16>(EntryFrame::encoded_bytes + tail_bytes),
           .type = static_cast<u8>(entry.type()),
           .verdict = static_cast<u8>(entry.verdict),
           .flags = flags_of(entry),
@@ -26,6 +29,14 @@ EntryHead head_of(const Entry& entry, std::size_t tail_bytes) {
 
 template <class Tail>
 bool has_valid_tail(const Tail& tail) {
+  if constexpr (requires { tail.route; }) {
+    const PaymentDetails& details = tail.details;
+    if (tail.route)
+      return !details.credit_member &&
+             has_valid_texts(tail.route->envelope, details.end_to_end_id, details.remittance);
+  }
+  if constexpr (requires { tail.rejected_as; }) return !tail.rejected_as || is_return_code(*tail.rejected_as);
+  if constexpr (requires { tail.listing; }) return is_name(tail.listing.name);
   if constexpr (requires { tail.details; }) return has_valid_texts(tail.details);
   return true;
 }
@@ -44,18 +55,41 @@ bool read_tail(u8 type, ByteView stored, EntryTail& tail) {
 
 std::string_view to_string(EntryType type) {
   constexpr auto names = std::to_array<std::string_view>(
-      {"transfer",  "hold",          "capture",        "void",     "expiry",     "return",
-       "opening",   "account_state", "cancellation",   "void_ids", "funding",    "defunding",
-       "admission", "revocation",    "member_added",   "limits",   "suspension", "resumption",
-       "window",    "window_closed", "window_settled", "set_time", "version",    "recovery"});
+      {"transfer",       "hold",       "capture",       "void",         "expiry",
+       "return",         "opening",    "account_state", "cancellation", "void_ids",
+       "funding",        "defunding",  "admission",     "revocation",   "member_added",
+       "limits",         "suspension", "resumption",    "window",       "window_closed",
+       "window_settled", "set_time",   "version",       "recovery",     "listing"});
   static_assert(names.size() == std::variant_size_v<EntryTail>);
   return names[static_cast<std::size_t>(type)];
+}
+
+const PaymentRoute* Entry::route() const {
+  if (const auto* transfer = std::get_if<tail::Transfer>(&tail); transfer != nullptr && transfer->route)
+    return &*transfer->route;
+  const auto* hold = std::get_if<tail::Hold>(&tail);
+  return hold != nullptr && hold->route ? &*hold->route : nullptr;
+}
+
+bool Entry::needs_version_3() const {
+  return std::visit(Overloaded{
+                        [](const tail::Transfer& kind) { return kind.route.has_value(); },
+                        [](const tail::Hold& kind) { return kind.route.has_value(); },
+                        [](const tail::Capture& kind) { return kind.accepted_into.has_value(); },
+                        [](const tail::Void& kind) { return kind.rejected_as.has_value(); },
+                        [](const tail::Funding& kind) { return kind.named_member.has_value(); },
+                        [](const tail::Defunding& kind) { return kind.named_member.has_value(); },
+                        [](const tail::Admission& kind) { return kind.rights || !kind.sharers.empty(); },
+                        [](const tail::Listed& /*kind*/) { return true; },
+                        [](const auto& /*other*/) { return false; },
+                    },
+                    tail);
 }
 
 bool Entry::moves_money() const {
   constexpr std::array moving{EntryType::transfer, EntryType::capture, EntryType::return_payment,
                               EntryType::funding, EntryType::defunding};
-  static_assert(highest(EntryType{}) == EntryType::recovery, "does the new type move money?");
+  static_assert(highest(EntryType{}) == EntryType::listing, "does the new type move money?");
   return verdict == Verdict::ok && std::ranges::find(moving, type()) != moving.end();
 }
 

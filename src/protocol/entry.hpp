@@ -4,6 +4,7 @@
 
 #include "base/signature.hpp"
 #include "protocol/entry_format.hpp"
+#include "protocol/members.hpp"
 #include "protocol/verdict.hpp"
 
 namespace keelhold {
@@ -34,9 +35,10 @@ enum class EntryType : u8 {
   set_time,
   version,
   recovery,
+  listing,
 };
 constexpr EntryType highest(EntryType /*type*/) {
-  return EntryType::recovery;
+  return EntryType::listing;
 }
 
 // As the feed names it.
@@ -48,6 +50,7 @@ namespace tail {
 
 struct Transfer {
   PaymentDetails details;
+  std::optional<PaymentRoute> route;  // with one, `credit` is the inbox, or zero in a decline
   bool operator==(const Transfer&) const = default;
 };
 
@@ -56,17 +59,20 @@ struct Hold {
   u32 timeout_seconds = 0;
   Time expires_at;  // zero in a decline
   PaymentDetails details;
+  std::optional<PaymentRoute> route;  // as in a Transfer. It makes the hold an offer
   bool operator==(const Hold&) const = default;
 };
 
 struct Capture {
   Position hold = 0;
-  bool is_whole = false;  // the caller named no amount
+  bool is_whole = false;                   // the caller named no amount
+  std::optional<AccountId> accepted_into;  // if it accepts an offer
   bool operator==(const Capture&) const = default;
 };
 
 struct Void {
   Position hold = 0;
+  std::optional<ReturnCode> rejected_as;  // if it rejects an offer
   bool operator==(const Void&) const = default;
 };
 
@@ -103,11 +109,17 @@ struct VoidIds {
 
 // Creates `amount` in `credit`.
 struct Funding {
+  // Whose the order said the account is. Only an `invalid` entry has it, so a reader of version 2 can read
+  // every funding in its feed.
+  std::optional<MemberId> named_member;
+
   bool operator==(const Funding&) const = default;
 };
 
 // Destroys `amount` in `debit`.
 struct Defunding {
+  std::optional<MemberId> named_member;  // as in a Funding
+
   bool operator==(const Defunding&) const = default;
 };
 
@@ -115,6 +127,10 @@ struct Admission {
   GatewayId gateway = 0;
   MemberId member = 0;
   PublicKey key{};
+  std::optional<KeyRights> rights;
+  // With those, if it is `ok`: the lowest other gateways that have the key, and so get the rights too. The
+  // journal does not show the founding's keys, so an audit could not tell.
+  std::vector<GatewayId> sharers;
   bool operator==(const Admission&) const = default;
 };
 
@@ -185,6 +201,13 @@ struct Recovery {
   bool operator==(const Recovery&) const = default;
 };
 
+struct Listed {
+  MemberId member = 0;
+  Listing listing;
+
+  bool operator==(const Listed&) const = default;
+};
+
 }  // namespace tail
 
 // In the order of EntryType. Visit it with one overload for each alternative, or switch on the type with no
@@ -194,7 +217,7 @@ using EntryTail =
                  tail::Opening, tail::State, tail::Cancellation, tail::VoidIds, tail::Funding,
                  tail::Defunding, tail::Admission, tail::Revocation, tail::MemberAdded, tail::Limits,
                  tail::Suspension, tail::Resumption, tail::Window, tail::WindowClosed, tail::WindowSettled,
-                 tail::SetTime, tail::Version, tail::Recovery>;
+                 tail::SetTime, tail::Version, tail::Recovery, tail::Listed>;
 static_assert(std::variant_size_v<EntryTail> == static_cast<std::size_t>(highest(EntryType{})) + 1);
 
 // One leaf of the journal's Merkle tree. Its index there is its position, until a recovery makes those leap.
@@ -218,6 +241,10 @@ struct Entry {
   bool operator==(const Entry&) const = default;
 
   EntryType type() const { return static_cast<EntryType>(tail.index()); }
+  // Null unless it is a payment by routing number, or an offer.
+  const PaymentRoute* route() const;
+  // No reader of version 2 can decode it, and no ledger of that version writes it.
+  bool needs_version_3() const;
   // It changes a balance, and so is on a statement.
   bool moves_money() const;
   bool moves_money_in(AccountId account) const;

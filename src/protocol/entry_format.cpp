@@ -59,7 +59,7 @@ std::optional<std::size_t> entry_length(ByteView bytes) {
   if (bytes.size() < JournalEntry::encoded_bytes) return std::nullopt;
   if (is_format_1(bytes)) return JournalEntry::encoded_bytes;
   const std::size_t length = bytes[1] | std::size_t{bytes[2]} << 8;
-  if (bytes[0] != entry_format_byte || length < EntryFrame::encoded_bytes ||
+  if (!is_format_3(bytes[0]) || length < EntryFrame::encoded_bytes ||
       length > std::min(max_entry_bytes, bytes.size())) {
     return std::nullopt;
   }
@@ -80,7 +80,7 @@ Digest entry_leaf(ByteView entry) {
 
 [[gnu::flatten]] std::optional<EntryFrame> frame_of(ByteView entry) {
   EntryFrame frame;
-  if (!codec::Reader(entry).read(frame) || frame.head.format != entry_format_byte) return std::nullopt;
+  if (!codec::Reader(entry).read(frame) || !is_format_3(frame.head.format)) return std::nullopt;
   return frame;
 }
 

@@ -11,6 +11,12 @@
 namespace keelhold {
 
 inline constexpr u8 entry_format_byte = 130;
+// The same layout, for an entry that a reader of ledger version 2 cannot decode. That reader proves and skips
+// whatever else it does not know, so it would miss money. This byte makes it refuse the entry.
+inline constexpr u8 version_3_format_byte = 131;
+constexpr bool is_format_3(u8 first_byte) {
+  return first_byte == entry_format_byte || first_byte == version_3_format_byte;
+}
 inline constexpr std::size_t max_entry_bytes = 1024;
 
 // What both parties see. The type and the verdict stay numbers here, so that an entry from a later release

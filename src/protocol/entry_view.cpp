@@ -62,8 +62,7 @@ std::optional<EntryView> view_of(ByteView entry, std::optional<MemberId> member)
 }
 
 std::optional<Digest> view_leaf(const EntryView& view) {
-  if (view.head.format != entry_format_byte ||
-      view.head.length != EntryFrame::encoded_bytes + view.tail.size()) {
+  if (!is_format_3(view.head.format) || view.head.length != EntryFrame::encoded_bytes + view.tail.size()) {
     return std::nullopt;
   }
   return sealed_leaf(view.head, seal_in(view.first), seal_in(view.second), view.tail);

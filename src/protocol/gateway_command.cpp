@@ -4,6 +4,21 @@
 
 namespace keelhold {
 
+std::string_view to_string(ReadListing::By by) {
+  constexpr auto names = std::to_array<std::string_view>({"place", "routing", "member"});
+  return names[static_cast<std::size_t>(by)];
+}
+
+LedgerVersion CommandBody::version() const {
+  const auto any_is_later = [](const auto& all) {
+    return std::ranges::any_of(all, [](const auto& one) { return needs_version_3(one); });
+  };
+  const bool is_later = any_is_later(reads) || std::ranges::any_of(calls, [&](const Call& call) {
+                          return any_is_later(call.operations);
+                        });
+  return is_later ? 3 : first_ledger_version;
+}
+
 std::size_t CommandBody::operation_count() const {
   std::size_t count = reads.size();
   for (const Call& call : calls) count += call.operations.size();
@@ -13,6 +28,7 @@ std::size_t CommandBody::operation_count() const {
 void GatewayCommand::set_body(const CommandBody& contents) {
   KEELHOLD_ASSERT(contents.operation_count() <= limits::operations_per_request);
   operations = static_cast<u16>(contents.operation_count());
+  version = std::max(version, contents.version());
   body = encode(contents);
 }
 
@@ -23,6 +39,7 @@ bool read_body(const GatewayCommand& command, CommandBody& body) {
   constexpr std::size_t memory_per_operation = sizeof(Call) + sizeof(CallOperation) + sizeof(LedgerRead);
   codec::Reader reader(command.body, command.body.size() + command.operations * memory_per_operation);
   return reader.read(body) && reader.at_end() && body.operation_count() == command.operations &&
+         body.version() <= std::max(command.version, first_ledger_version) &&
          std::ranges::all_of(body.calls, [](const Call& call) { return is_well_formed(call); });
 }
 

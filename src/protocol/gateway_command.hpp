@@ -27,7 +27,32 @@ struct ReadWindow {
   bool operator==(const ReadWindow&) const = default;
 };
 
-using LedgerRead = std::variant<ReadBalance, ReadMember, ReadBook, ReadWindow>;
+// The next two need version 3.
+
+// Of any member. One listing to a read keeps a result in proportion to its command.
+struct ReadListing {
+  enum class By : u8 { place, routing, member };  // places count from 0, in the order of first listing
+
+  By by = By::place;
+  u32 number = 0;
+
+  bool operator==(const ReadListing&) const = default;
+};
+constexpr ReadListing::By highest(ReadListing::By /*by*/) {
+  return ReadListing::By::member;
+}
+std::string_view to_string(ReadListing::By by);
+
+// Of the key that signs.
+struct ReadRights {
+  bool operator==(const ReadRights&) const = default;
+};
+
+using LedgerRead = std::variant<ReadBalance, ReadMember, ReadBook, ReadWindow, ReadListing, ReadRights>;
+
+inline bool needs_version_3(const LedgerRead& read) {
+  return std::holds_alternative<ReadListing>(read) || std::holds_alternative<ReadRights>(read);
+}
 
 struct CommandBody {
   std::vector<Call> calls;
@@ -37,6 +62,8 @@ struct CommandBody {
 
   // The calls' operations, and the reads.
   std::size_t operation_count() const;
+  // The first that has all of them.
+  LedgerVersion version() const;
 };
 
 // Only the ledger decodes the body, so doors and replicas can order one from a later release.
@@ -58,7 +85,8 @@ struct GatewayCommand {
 };
 
 // Decodes the command's untrusted body, reusing the memory of `body`. False unless its calls are well formed,
-// and it has as many operations as the command says: 1 to limits::operations_per_request.
+// the command's version has all that is in it, and it has as many operations as the command says: 1 to
+// limits::operations_per_request.
 bool read_body(const GatewayCommand& command, CommandBody& body);
 
 // False only if the body is known to hold no call, so that the command can write no entry.

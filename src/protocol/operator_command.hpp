@@ -8,7 +8,7 @@
 
 #include "base/hash.hpp"
 #include "base/signature.hpp"
-#include "protocol/clearing.hpp"
+#include "protocol/members.hpp"
 
 namespace keelhold {
 
@@ -90,14 +90,39 @@ struct RaiseVersion {
   LedgerVersion version = 0;
 };
 
+// The next three need version 3.
+
+// Lists a member, or replaces its listing. Nothing takes one away.
+struct ListMember {
+  MemberId member = 0;
+  Listing listing;
+};
+
+// The rights are the key's, under every number that has it. An admission that names none leaves them alone.
+struct AdmitWithRights {
+  AdmitGateway admission;
+  Position stop = no_position;  // as in ReadmitGateway, if it was ever stopped
+  KeyRights rights;
+};
+
+// A funding or defunding that is `invalid` unless the account is that member's.
+struct FundMember {
+  MemberId member = 0;
+  std::variant<FundAccount, DefundAccount> order;
+};
+
 // The first five keep their places, so that motions signed under format 1 stay valid.
-using NumberedAction =
-    std::variant<OpenAccounts, FundAccount, AdmitGateway, RevokeGateway, SetTime, AddMember, SetLimits,
-                 DefundAccount, ResumeMember, SettleWindow, RaiseVersion, ReadmitGateway>;
+using NumberedAction = std::variant<OpenAccounts, FundAccount, AdmitGateway, RevokeGateway, SetTime,
+                                    AddMember, SetLimits, DefundAccount, ResumeMember, SettleWindow,
+                                    RaiseVersion, ReadmitGateway, ListMember, AdmitWithRights, FundMember>;
+
+// Nothing if it does not decode, as a ledger of that version sees it.
+std::optional<NumberedAction> read_action(ByteView action, LedgerVersion version);
+bool needs_version_3(const NumberedAction& action);
 
 // Of either kind. `stop` is no_position for a gateway that was never stopped.
 NumberedAction admission_after(Position stop, const AdmitGateway& admission);
-// Null unless the action is of either kind.
+// Null unless the action is an admission of some kind.
 const AdmitGateway* admission_in(const NumberedAction& action);
 
 // Each of these names its target's state, and does nothing once the target has been let in again. Against
@@ -145,7 +170,12 @@ struct FindKey {
   GatewayId wanted_for = 0;
 };
 
-using ClerkAction = std::variant<CloseWindow, ShowWindow, ShowMember, ShowGateway, FindKey>;
+// Needs version 3.
+struct ShowMembers {
+  u32 first_member = 0;  // as in ShowWindow
+};
+
+using ClerkAction = std::variant<CloseWindow, ShowWindow, ShowMember, ShowGateway, FindKey, ShowMembers>;
 
 // In each command the action travels as its encoding, so that doors and replicas can order one from a later
 // release. Its first byte says which it is, and so which version of the ledger it needs.

@@ -1,6 +1,15 @@
 #include "protocol/recorded_action.hpp"
 
 namespace keelhold {
+namespace {
+
+template <class Order>
+NumberedAction naming(std::optional<MemberId> member, const Order& order) {
+  if (member) return FundMember{*member, order};
+  return order;
+}
+
+}  // namespace
 
 std::optional<NumberedAction> recorded_action(const Entry& entry) {
   if (entry.first.is_of_call()) return std::nullopt;
@@ -25,12 +34,16 @@ std::optional<NumberedAction> recorded_action(const Entry& entry) {
       return OpenAccounts{std::get<tail::Opening>(entry.tail).member, static_cast<u32>(entry.amount),
                           entry.reference};
     case EntryType::funding:
-      return FundAccount{entry.credit, entry.amount, entry.reference};
+      return naming(std::get<tail::Funding>(entry.tail).named_member,
+                    FundAccount{entry.credit, entry.amount, entry.reference});
     case EntryType::defunding:
-      return DefundAccount{entry.debit, entry.amount, entry.reference};
+      return naming(std::get<tail::Defunding>(entry.tail).named_member,
+                    DefundAccount{entry.debit, entry.amount, entry.reference});
     case EntryType::admission: {
       const auto& admission = std::get<tail::Admission>(entry.tail);
-      return admission_after(entry.amount - 1, {admission.gateway, admission.member, admission.key});
+      const AdmitGateway admit{admission.gateway, admission.member, admission.key};
+      if (admission.rights) return AdmitWithRights{admit, entry.amount - 1, *admission.rights};
+      return admission_after(entry.amount - 1, admit);
     }
     case EntryType::member_added:
       return AddMember{std::get<tail::MemberAdded>(entry.tail).member};
@@ -46,6 +59,10 @@ std::optional<NumberedAction> recorded_action(const Entry& entry) {
       return SettleWindow{std::get<tail::WindowSettled>(entry.tail).window, entry.reference};
     case EntryType::set_time:
       return SetTime{std::get<tail::SetTime>(entry.tail).not_before};
+    case EntryType::listing: {
+      const auto& [member, listing] = std::get<tail::Listed>(entry.tail);
+      return ListMember{member, listing};
+    }
     case EntryType::version:
       return RaiseVersion{std::get<tail::Version>(entry.tail).version};
   }

@@ -6,7 +6,7 @@
 namespace keelhold {
 
 // The numbered action that writes such an entry, if there is one. A stop command's revocation gives
-// RevokeGateway too.
+// RevokeGateway too, and an `ok` FundMember gives the order within it.
 std::optional<NumberedAction> recorded_action(const Entry& entry);
 
 }  // namespace keelhold

@@ -10,11 +10,12 @@ namespace {
 constexpr std::string_view header =
     "position,time,window,sequence,type,outcome,member,gateway,id,debit,credit,amount,debit_member,"
     "credit_member,net,related,details,reference,end_to_end_id,remittance";
-constexpr std::array<std::string_view, 24> type_names{
-    "transfer",  "hold",          "capture",        "void",     "expiry",     "return",
-    "opening",   "account_state", "cancellation",   "void_ids", "funding",    "defunding",
-    "admission", "revocation",    "member_added",   "limits",   "suspension", "resumption",
-    "window",    "window_closed", "window_settled", "set_time", "version",    "recovery"};
+constexpr std::array<std::string_view, 25> type_names{
+    "transfer",       "hold",       "capture",       "void",         "expiry",
+    "return",         "opening",    "account_state", "cancellation", "void_ids",
+    "funding",        "defunding",  "admission",     "revocation",   "member_added",
+    "limits",         "suspension", "resumption",    "window",       "window_closed",
+    "window_settled", "set_time",   "version",       "recovery",     "listing"};
 constexpr std::array<std::string_view, 4> state_names{"active", "debits_blocked", "frozen", "closed"};
 
 }  // namespace
@@ -50,14 +51,15 @@ Entry JournalReader::read_detailed() {
     const char end = lines_.rest().find(' ') < lines_.rest().find(',') ? ' ' : ',';
     if (name == "public_key") {
       entry.public_key = lines_.field(end);
-    } else if (name == "code") {
-      lines_.field(end);
+    } else if (name == "code" || name.ends_with("_key") || name == "rights" || name == "sharers") {
+      entry.words[name] = lines_.field(end);
     } else {
       entry.details[name] = name == "state" ? lines_.word(state_names, end) : read_value(end);
     }
     if (end == ',') break;
   }
   skip_texts();
+  entry.has_remittance = lines_.rest().ends_with('"');
   return entry;
 }
 

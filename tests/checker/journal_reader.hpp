@@ -33,7 +33,8 @@ enum class Type : uint8_t {
   window_settled,
   set_time,
   version,
-  recovery
+  recovery,
+  listing
 };
 enum class AccountState : uint8_t { active, debits_blocked, frozen, closed };
 
@@ -47,6 +48,9 @@ struct Entry {
   uint64_t member = 0;
   std::optional<uint64_t> related;
   std::string public_key;
+  // The other details that are no numbers: a code, an envelope's keys, rights, and sharers.
+  std::map<std::string, std::string, std::less<>> words;
+  bool has_remittance = false;  // or a listing's name
   // A time is in microseconds, a state is an AccountState, `true` is 1, and `none` and `impossible` are -1.
   std::map<std::string, Wide, std::less<>> details;
 

@@ -15,6 +15,14 @@ bool has_same_money(const Transfer& one, const Transfer& other) {
   return std::tie(one.debit, one.credit, one.amount) == std::tie(other.debit, other.credit, other.amount);
 }
 
+bool is_routed(const Entry& entry) {
+  return entry.details.contains("routing");
+}
+
+bool is_answer(const Entry& entry) {
+  return entry.details.contains("accepted_into") || (entry.type == Type::void_hold && entry.words.contains("code"));
+}
+
 }  // namespace
 
 Model::Model(const Shape& shape) : shape_(shape), money_(Wide{shape.accounts} * shape.opening_balance) {
@@ -138,13 +146,26 @@ Outcome Model::call(const Entry& entry) {
   require(signer < gateways_.size() && gateways_[signer].member == member && !gateways_[signer].is_revoked,
           "its gateway is revoked, or another member's");
   Member& caller = members_[member];
+  const auto key = keys_.find(gateways_[signer].key);
+  key_ = key != keys_.end() ? &key->second : nullptr;
+  require_right(entry, caller);
   if (entry.type == Type::return_payment) drop_lapsed_returns(caller);
   return entry.detail("atomic") != 0 ? linked_operation(entry, caller) : operation(entry, caller);
 }
 
+void Model::require_right(const Entry& entry, const Member& caller) const {
+  require(caller.listing || !(is_routed(entry) || is_answer(entry)), "its member is not listed");
+  if (key_ == nullptr) return;
+  const char* right = "+pay";
+  if (entry.type == Type::capture || entry.type == Type::void_hold) right = "+answer";
+  if (entry.type == Type::opening || entry.type == Type::account_state) right = "+accounts";
+  if (entry.type == Type::cancellation) right = "+";
+  require(key_->rights.find(right) != std::string::npos, "its key has no such right");
+}
+
 // The first entry says whether the call has failed. If it has, its operations are tried until one fails.
 Outcome Model::linked_operation(const Entry& entry, Member& caller) {
-  require(entry.type == Type::transfer || entry.type == Type::hold, "it cannot be atomic");
+  require((entry.type == Type::transfer || entry.type == Type::hold) && !is_routed(entry), "it cannot be atomic");
   if (entry.detail("index") == 0) {
     has_failed_ = entry.outcome != ok;
     has_reason_ = false;
@@ -167,6 +188,8 @@ Outcome Model::operation(const Entry& entry, Member& caller) {
   const Transfer& sent = entry.transfer;
   if (entry.type == Type::cancellation) return ok;
   if (caller.suspension) return member_suspended;
+  if (is_routed(entry)) return pay_by_route(entry, caller);
+  if (is_answer(entry)) return answer(entry, caller);
   if (entry.type == Type::transfer || entry.type == Type::hold) return pay_or_hold(entry, caller);
   if (entry.type == Type::capture || entry.type == Type::void_hold) return end_hold(entry, caller);
   if (entry.type == Type::return_payment) return pay_back(entry, caller);
@@ -199,6 +222,50 @@ Outcome Model::pay_or_hold(const Entry& entry, Member& caller) {
   return ok;
 }
 
+Outcome Model::pay_by_route(const Entry& entry, Member& caller) {
+  const auto is_sealed_with = [&](const Member& member, const char* party) {
+    const std::string& key = entry.words.at(party);
+    return member.listing && (key == member.listing->key || key == member.listing->former_key);
+  };
+  const Wide wait = entry.detail("timeout");
+  if (wait > 60) return invalid;
+  const auto route = routes_.find(entry.detail("routing"));
+  if (route == routes_.end() || !is_sealed_with(members_[route->second], "payee_key")) return wrong_member;
+  if (!is_sealed_with(caller, "payer_key")) return forbidden;
+
+  Entry aimed = entry;
+  aimed.transfer.credit = members_[route->second].listing.value_or(Listing{}).inbox;
+  const bool is_past_quota = wait > 0 && caller.offers[route->second] >= caller.max_holds - caller.holds;
+  Outcome outcome = judge_accounts(aimed.transfer, caller);
+  if (outcome == ok) outcome = judge_payment(aimed, caller, is_past_quota);
+  if (outcome != ok) return outcome;
+  require(entry.outcome != ok || entry.transfer.credit == aimed.transfer.credit, "it does not go to the inbox");
+  require(entry.detail("expires_at", time_ + (wait * second)) == time_ + (wait * second),
+          "it expires at the wrong time");
+  post(aimed, 1);
+  return ok;
+}
+
+Outcome Model::answer(const Entry& entry, Member& caller) {
+  const auto found = holds_.find(entry.related.value_or(UINT64_MAX));
+  if (found == holds_.end()) return no_open_hold;
+  Transfer paid = found->second.transfer;
+  if (&owner(paid.credit) != &caller) return &owner(paid.debit) == &caller ? forbidden : no_open_hold;
+  if (!found->second.is_offer) return forbidden;
+  const bool accepts = entry.type == Type::capture;
+  if (accepts) {
+    paid.credit = static_cast<uint64_t>(entry.detail("accepted_into"));
+    if (!accounts_.has(paid.credit) || paid.credit == paid.debit) return invalid;
+    if (&owner(paid.credit) != &caller) return forbidden;
+    if (is_debit_blocked(paid.debit)) return debit_blocked;
+    if (const Outcome outcome = judge_credit(paid.credit); outcome != ok) return outcome;
+  }
+  require(entry.outcome != ok || has_same_money(entry.transfer, paid), "it differs from its offer");
+  reserve(found->second, -1, accepts ? paid.amount : 0);
+  if (accepts) move(paid, entry.position, 1);
+  return ok;
+}
+
 Outcome Model::end_hold(const Entry& entry, Member& caller) {
   const bool is_partial = entry.type == Type::capture && entry.detail("whole") == 0;
   if (is_partial && entry.transfer.amount == 0) return invalid;
@@ -207,7 +274,7 @@ Outcome Model::end_hold(const Entry& entry, Member& caller) {
   Transfer paid = found->second.transfer;
   const bool is_payee = &owner(paid.credit) == &caller;
   if (!is_payee && &owner(paid.debit) != &caller) return no_open_hold;
-  if (entry.type == Type::void_hold && !is_payee) return forbidden;
+  if (found->second.is_offer || (entry.type == Type::void_hold && !is_payee)) return forbidden;
   if (entry.type == Type::capture) {
     if (is_partial && entry.transfer.amount > paid.amount) return exceeds_pending_amount;
     if (is_debit_blocked(paid.debit)) return debit_blocked;
@@ -215,7 +282,7 @@ Outcome Model::end_hold(const Entry& entry, Member& caller) {
   }
   if (is_partial) paid.amount = entry.transfer.amount;
   require(entry.outcome != ok || has_same_money(entry.transfer, paid), "it differs from its hold");
-  reserve(found->second, -1);
+  reserve(found->second, -1, entry.type == Type::capture ? paid.amount : 0);
   if (entry.type == Type::capture) move(paid, entry.position, 1);
   return ok;
 }
@@ -236,7 +303,7 @@ Outcome Model::pay_back(const Entry& entry, Member& caller) {
       judge_payment(entry, caller, is_new && Wide{caller.returns.size()} >= caller.max_returns);
   if (outcome != ok) return outcome;
   caller.returns[original] = {std::max(before.deadline, deadline), sum};
-  move(entry.transfer, entry.position, 1);
+  post(entry, 1);
   return ok;
 }
 
@@ -261,6 +328,11 @@ Outcome Model::judge_payment(const Entry& entry, const Member& caller, bool is_p
   if (caller.cap >= 0 && crosses_members(entry.transfer) && passes_cap(caller, amount, entry.type == Type::hold))
     return exceeds_net_debit_cap;
   if (is_past_quota) return exceeds_quota;
+  if (key_ != nullptr && key_->max_paid >= 0 && key_->paid + amount > key_->max_paid) return exceeds_quota;
+  const std::optional<Listing>& listing = owner(credit).listing;
+  if (listing && listing->is_inbox_only && credit != listing->inbox && crosses_members(entry.transfer) &&
+      entry.type != Type::return_payment)
+    return credit_blocked;
   const uint32_t payee = accounts_[credit].member;
   return entry.detail("expected_member", payee) == payee ? judge_credit(credit) : wrong_member;
 }
@@ -275,8 +347,12 @@ Outcome Model::judge_credit(uint64_t account) {
 }
 
 void Model::post(const Entry& entry, int sign) {
-  if (entry.type == Type::transfer) return move(entry.transfer, entry.position, sign);
-  reserve({entry.transfer, {era_, time_ + (entry.detail("timeout") * second), entry.position}}, sign);
+  if (entry.type == Type::hold) {
+    const HoldRank rank{era_, time_ + (entry.detail("timeout") * second), entry.position};
+    return reserve({entry.transfer, rank, is_routed(entry), key_, open_window_}, sign);
+  }
+  if (key_ != nullptr) key_->paid += Wide{entry.transfer.amount} * sign;
+  move(entry.transfer, entry.position, sign);
 }
 
 void Model::move(const Transfer& transfer, uint64_t position, int sign) {
@@ -296,11 +372,13 @@ void Model::move(const Transfer& transfer, uint64_t position, int sign) {
   payee.totals.received_count += sign;
 }
 
-void Model::reserve(Hold hold, int sign) {
+void Model::reserve(Hold hold, int sign, uint64_t paid) {
   const Wide amount = Wide{hold.transfer.amount} * sign;
   accounts_[hold.transfer.debit].reserved += static_cast<uint64_t>(amount);
   Member& payer = owner(hold.transfer.debit);
   payer.holds += sign;
+  if (hold.is_offer) payer.offers[accounts_[hold.transfer.credit].member] += sign;
+  if (hold.key != nullptr && hold.window == open_window_) hold.key->paid += amount + paid;
   if (crosses_members(hold.transfer)) payer.debt += amount;
   if (sign > 0) {
     holds_.emplace(std::get<2>(hold.rank), hold);

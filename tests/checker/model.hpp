@@ -88,6 +88,18 @@ class Model {
     bool operator==(const Totals&) const = default;
   };
 
+  struct Listing {
+    Wide routing = 0;
+    uint64_t inbox = 0;
+    bool is_inbox_only = false;
+    std::string key, former_key;
+  };
+  // One whose rights an order has named.
+  struct Key {
+    std::string rights;
+    Wide max_paid = -1;  // none
+    Wide paid = 0;
+  };
   struct Member {
     std::optional<uint64_t> suspension;
     Wide cap = -1;  // none
@@ -96,6 +108,8 @@ class Model {
     std::map<uint64_t, Returned> returns;  // by original
     Totals totals;
     std::map<uint64_t, Wide> nets;  // of unsettled windows
+    std::optional<Listing> listing;
+    std::map<uint64_t, Wide> offers;  // open, by the payee's member
   };
 
   // Holds fall due in this order.
@@ -104,6 +118,9 @@ class Model {
   struct Hold {
     Transfer transfer;
     HoldRank rank;
+    bool is_offer = false;
+    Key* key = nullptr;  // that was charged
+    uint64_t window = 0;
   };
 
   struct Past {
@@ -131,6 +148,9 @@ class Model {
   Outcome linked_operation(const Entry& entry, Member& caller);
   Outcome operation(const Entry& entry, Member& caller);
   Outcome pay_or_hold(const Entry& entry, Member& caller);
+  void require_right(const Entry& entry, const Member& caller) const;
+  Outcome pay_by_route(const Entry& entry, Member& caller);
+  Outcome answer(const Entry& entry, Member& caller);
   Outcome end_hold(const Entry& entry, Member& caller);
   Outcome pay_back(const Entry& entry, Member& caller);
   void drop_lapsed_returns(Member& member) const;
@@ -141,7 +161,7 @@ class Model {
   // With a `sign` of -1, each of these takes itself back.
   void post(const Entry& entry, int sign);
   void move(const Transfer& transfer, uint64_t position, int sign);
-  void reserve(Hold hold, int sign);
+  void reserve(Hold hold, int sign, uint64_t paid = 0);
   void note(uint64_t account, uint64_t position, int sign);
   void open_accounts(const Entry& entry);
 
@@ -150,6 +170,9 @@ class Model {
   bool fund(const Transfer& transfer);
   bool defund(const Transfer& transfer);
   bool admit(uint64_t gateway, const Entry& entry);
+  void name_rights(const Entry& entry);
+  bool list(Member& member, const Entry& entry);
+  bool is_of_expected_member(uint64_t account, const Entry& entry) const;
   void stop(uint64_t gateway, const Entry& entry);
   void recover(const Entry& entry);
   bool settle_window(Wide window);
@@ -165,6 +188,8 @@ class Model {
   std::map<uint64_t, Hold> holds_;
   std::set<HoldRank> hold_ranks_;
   std::map<std::string, uint64_t> stopped_keys_;
+  std::map<std::string, Key> keys_;
+  std::map<Wide, uint64_t> routes_;  // the member of each routing number
   std::vector<Entry> stopped_along_;  // by the stop command that is under way
   Wide money_;
   Wide serial_ = 0;
@@ -181,6 +206,7 @@ class Model {
   size_t totals_written_ = 0;  // while the open window is being closed
 
   // Of the call that is under way.
+  Key* key_ = nullptr;  // null if it has every right
   Wide next_index_ = 0;
   bool has_failed_ = false;  // it is atomic, and its first entry is a decline
   bool has_reason_ = false;

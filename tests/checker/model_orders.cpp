@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <sstream>
 
 #include "model.hpp"
 
@@ -21,6 +22,9 @@ bool Model::order(const Entry& entry) {
   const uint64_t count = entry.transfer.amount;
   const auto found = members_.find(entry.member);
   Member* member = found != members_.end() ? &found->second : nullptr;
+  require(version_ >= 3 || !(entry.type == Type::listing || entry.words.contains("rights") ||
+                             entry.details.contains("expected_member")),
+          "it is ahead of the ledger's version");
   switch (entry.type) {
     case Type::opening:
       if (member == nullptr || count < 1 || count > 65'536 || accounts_.size() + count > max_accounts)
@@ -28,9 +32,9 @@ bool Model::order(const Entry& entry) {
       open_accounts(entry);
       return true;
     case Type::funding:
-      return fund(entry.transfer);
+      return is_of_expected_member(entry.transfer.credit, entry) && fund(entry.transfer);
     case Type::defunding:
-      return defund(entry.transfer);
+      return is_of_expected_member(entry.transfer.debit, entry) && defund(entry.transfer);
     case Type::admission:
       return member != nullptr && admit(gateway, entry);
     case Type::revocation:
@@ -64,6 +68,8 @@ bool Model::order(const Entry& entry) {
       return settle_window(entry.detail("window"));
     case Type::set_time:
       return entry.detail("not_before") >= 0;
+    case Type::listing:
+      return member != nullptr && list(*member, entry);
     case Type::version:
       if (entry.detail("version") != version_ + 1) return false;
       ++version_;
@@ -100,9 +106,51 @@ bool Model::admit(uint64_t gateway, const Entry& entry) {
   if (stop != (gateway < gateways_.size() ? gateways_[gateway].last_stop : std::nullopt)) return false;
   if (gateway == gateways_.size() && gateway < 1'000'000) gateways_.push_back({member});
   if (gateway >= gateways_.size() || gateways_[gateway].member != member) return false;
+  const bool names_rights = entry.words.contains("rights");
+  if (!names_rights && keys_.contains(gateways_[gateway].key) && !keys_.contains(entry.public_key))
+    return false;
   gateways_[gateway].is_revoked = gateways_[gateway].is_stopped = false;
   gateways_[gateway].key = entry.public_key;
+  if (names_rights) name_rights(entry);
   return true;
+}
+
+void Model::name_rights(const Entry& entry) {
+  Key& key = keys_[entry.public_key];
+  key.rights = entry.words.at("rights");
+  key.max_paid = entry.detail("max_paid", -1);
+  std::istringstream sharers(entry.words.contains("sharers") ? entry.words.at("sharers") : "");
+  for (uint64_t other = 0; sharers >> other;) {
+    require(other < gateways_.size() &&
+                (gateways_[other].key.empty() || gateways_[other].key == entry.public_key),
+            "a gateway that it names has another key");
+    gateways_[other].key = entry.public_key;
+  }
+}
+
+bool Model::list(Member& member, const Entry& entry) {
+  const Wide routing = entry.detail("routing");
+  const uint64_t inbox = entry.transfer.credit;
+  Wide sum = 0;
+  for (Wide rest = routing; rest > 0; rest /= 1000)
+    sum += (rest / 100 % 10 * 3) + (rest / 10 % 10 * 7) + (rest % 10);
+  if (routing == 0 || routing > 999'999'999 || sum % 10 != 0) return false;
+  if (routes_.contains(routing) && routes_[routing] != entry.member) return false;
+  if (!entry.has_remittance || entry.public_key.find_first_not_of('0') == std::string::npos) return false;
+  if (!accounts_.has(inbox) || &owner(inbox) != &member || accounts_[inbox].state == AccountState::closed)
+    return false;
+
+  const Listing earlier = member.listing.value_or(Listing{});
+  routes_.erase(earlier.routing);
+  routes_[routing] = entry.member;
+  member.listing = {routing, inbox, entry.detail("inbox_only") != 0, entry.public_key,
+                    earlier.key == entry.public_key ? earlier.former_key : earlier.key};
+  return true;
+}
+
+bool Model::is_of_expected_member(uint64_t account, const Entry& entry) const {
+  return accounts_.has(account) &&
+         entry.detail("expected_member", accounts_[account].member) == accounts_[account].member;
 }
 
 void Model::stop(uint64_t gateway, const Entry& entry) {
@@ -141,6 +189,7 @@ void Model::close_window(const Entry& entry) {
     require(totals_written_ == joined_.size(), "a member has no totals");
     totals_written_ = 0;
     ++open_window_;
+    for (auto& [name, key] : keys_) key.paid = 0;
     return;
   }
   require(totals_written_ < joined_.size() && entry.member == joined_[totals_written_],

@@ -31,6 +31,7 @@ RUNS = {
     "strangers": f"--faults strangers,leased_strangers,headers,relay,payroll {NARROW}",
     "rollbacks": "--hostile persist --power-cuts --faults roll_back,roll_back,roll_back,blackout,one_witness,witnesses --long 0",
     "twin_gateways": "--twins 2 --faults empty_gateway,empty_gateway,gateway,kill,pause,cut_seat,crash_seat --long 0",
+    "offers": "--routed 1 --twins 2 --period 30 --faults empty_gateway,gateway,kill,pause,cut_seat,crash_seat --long 0",
     "reused_logs": "--rate 3000 --period 960 --power-cuts --faults reused_logs --long 0",
     "loss_and_culprits": f"--period 960 --faults culprit,culprit,loss {NARROW}",
     "lost_logs": "--faults swap,replace_warden,kill,crash",

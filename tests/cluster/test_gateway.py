@@ -17,6 +17,7 @@ import pytest
 
 from harness import PATIENCE_S, Shape, keelhold, wait_until
 from harness.gateway import OPENAPI, payment, validate
+from harness.listings import list_member
 
 
 def problem(reply):
@@ -145,16 +146,19 @@ def test_every_mistake_is_told_what_to_change_and_moves_nothing(cluster, new_gat
     assert transfer(good).body.items() >= {"id": "1", "position": "0"}.items(), "neither the key nor an id was used up"
 
 
+@pytest.mark.newest_version
 def test_the_openapi_file_has_every_route_and_examples_that_work(cluster, new_gateway):
     gateway = new_gateway(cluster)
     served = set(re.findall(r"[A-Z]+ /[\w/{}]+", gateway.send("GET", "/").body["detail"]))
     assert served == {f"{method.upper()} {re.sub(r'{[a-z]+}', '{}', path)}"
                       for path, item in OPENAPI["paths"].items() for method in item}
-    assert gateway.pay("to-return", 4, 0, 1).body["position"] == "0"
+    paid = gateway.pay("to-return", 4, 0, 1).body["position"]
+    for member in (0, 1):
+        list_member(cluster, member)
     for path, item in OPENAPI["paths"].items():
         if "post" in item:
             example = item["post"]["requestBody"]["content"]["application/json"]["example"]
-            assert gateway.post(re.sub(r"{[a-z]+}", "0", path), path, example).code == 200
+            assert gateway.post(path.format(position=paid, account=0), path, example).code == 200
 
 
 def test_on_its_own_machine_with_tls_and_a_token(cluster, new_gateway):

@@ -35,20 +35,24 @@ def record(**fields):
 
 
 DETAILS = record(credit_member=optional(u32), end_to_end_id=text, remittance=text)
+ROUTE = optional(record(routing=u32, envelope=lambda digits: u32(len(digits) // 2) + bytes.fromhex(digits)))
+RIGHTS = optional(record(rights=record(pay=u8, answer=u8, accounts=u8), max_paid=optional(u64)))
+OF_VERSION_3 = "route", "accepted_into", "rejected_as", "named_member", "rights", "listing"
 TAILS = {
-    "transfer": record(details=DETAILS),
-    "hold": record(timeout_seconds=u32, expires_at=u64, details=DETAILS),
-    "capture": record(hold=u64, is_whole=u8),
-    "void": record(hold=u64),
+    "transfer": record(details=DETAILS, route=ROUTE),
+    "hold": record(timeout_seconds=u32, expires_at=u64, details=DETAILS, route=ROUTE),
+    "capture": record(hold=u64, is_whole=u8, accepted_into=optional(u64)),
+    "void": record(hold=u64, rejected_as=optional(bytes.fromhex)),
     "expiry": record(hold=u64),
     "return": record(details=record(original=u64, original_amount=u64, original_time=u64, code=bytes.fromhex, remittance=text)),
     "opening": record(member=u32),
     "account_state": record(state=lambda state: u8(["active", "debits_blocked", "frozen", "closed"].index(state))),
     "cancellation": record(),
     "void_ids": record(),
-    "funding": record(),
-    "defunding": record(),
-    "admission": record(gateway=u32, member=u32, key=bytes.fromhex),
+    "funding": record(named_member=optional(u32)),
+    "defunding": record(named_member=optional(u32)),
+    "admission": record(gateway=u32, member=u32, key=bytes.fromhex, rights=RIGHTS,
+                        sharers=lambda numbers: u32(len(numbers)) + b"".join(map(u32, numbers))),
     "revocation": record(gateway=u32, key=bytes.fromhex, along_with=optional(u32)),
     "member_added": record(member=u32),
     "limits": record(member=u32, changes=record(net_debit_cap=optional(optional(u64)), max_accounts=optional(u64),
@@ -61,6 +65,7 @@ TAILS = {
     "set_time": record(not_before=u64),
     "version": record(version=u16),
     "recovery": record(date=u64),
+    "listing": record(member=u32, listing=record(routing=u32, name=text, inbox=u64, envelope_key=bytes.fromhex, is_inbox_only=u8)),
 }
 FIRST = record(sequence=u64, previous=u64, book=u32, signer=u32, id=u64, key=bytes.fromhex, index=u16, count=u16, atomic=u8)
 SECOND = record(sequence=u64, previous=u64)
@@ -75,7 +80,8 @@ class Entry:
         self.members = fields["first_member"], fields["second_member"]
         self.tail = TAILS[fields["tail"]["type"]](fields["tail"]).rstrip(b"\0")
         flags = (self.members[0] is not None) + 2 * (self.members[1] is not None) + 4 * fields["first_is_payee"]
-        self.head = struct.pack("<BHBBBII", 130, 147 + len(self.tail), list(TAILS).index(fields["tail"]["type"]),
+        is_later = any(fields["tail"].get(name) is not None for name in OF_VERSION_3)
+        self.head = struct.pack("<BHBBBII", 130 + is_later, 147 + len(self.tail), list(TAILS).index(fields["tail"]["type"]),
                                 VERDICTS.index(fields["verdict"]), flags, self.members[0] or 0, self.members[1] or 0)
         self.head += record(time=u64, debit=u64, credit=u64, amount=u64, reference=bytes.fromhex)(fields)
         self.seed, self.sides = bytes.fromhex(fields["seed"]), (FIRST(fields["first"]), SECOND(fields["second"]))

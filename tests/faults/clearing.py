@@ -14,6 +14,7 @@ import time
 from unittest import mock
 
 from follower import Follower
+from offers import ROUTING, ListedTrader, judge_offers
 from traders import Employer, Trader
 
 TRADERS = 3
@@ -25,16 +26,22 @@ ENTRY_OF = {"fund": "funding", "defund": "defunding", "set-limits": "limits", "s
 class ClearingHouse:
     """`serve(book, home)` starts gateways that the run's faults reach, and returns a function that makes their callers."""
 
-    def __init__(self, run, seed, first_member, serve):
+    def __init__(self, run, seed, first_member, serve, is_routed=False):
         self.run, self.chance = run, random.Random(f"{seed}/clearing")
         self.orders, self.windows, self.traders, self.followers = [], [], [], []
         self.keys = []  # the files of the gateways that were admitted, by their numbers
+        self.is_routed = is_routed
+        if is_routed:
+            self.insist("raise-version", "--to", 3)
         for index in range(TRADERS):
             member, book = first_member + index, run.gateways + index
-            self.traders.append(trader := Trader(run, member, book, serve(book, self.admit(member, book))))
+            self.traders.append(trader := (ListedTrader if is_routed else Trader)(run, member, book, serve(book, self.admit(member, book))))
             self.followers.append(Follower(run, trader.new_caller("feed"), member))
             for account, amount in zip(trader.accounts, (10**9, 10**9, 5000), strict=True):
                 self.insist("fund", "--account", account, "--amount", amount)
+            if is_routed:
+                trader.routing, trader.follower = ROUTING[index], self.followers[-1]
+                self.insist(*self.listing(trader))
         member, book = first_member + TRADERS, run.gateways + TRADERS
         home = self.admit(member, book)
         self.insist("open-accounts", "--institution", member, "--count", 2)
@@ -46,11 +53,28 @@ class ClearingHouse:
     def admit(self, member, book):
         (home := self.run.out / f"member{member}").mkdir()
         shutil.copy(self.run.dir / "genesis", home)
-        key = json.loads(subprocess.check_output(["keelhold", "admin", "make-key", "--json", home / "key"]))["public_key"]
+        key = self.public_key("make-key", home / "key")
         self.insist("add-member", "--institution", member)
         self.insist("admit-gateway", "--gateway", book, "--institution", member, "--public-key", key)
         self.keys.append(home / "key")
         return home
+
+    def public_key(self, verb, file):
+        return json.loads(subprocess.check_output(["keelhold", "admin", verb, "--json", file]))["public_key"]
+
+    def listing(self, trader):
+        """The order that gives it a new envelope key, and perhaps another inbox."""
+        (keys := self.run.dir / "envelope-keys").mkdir(exist_ok=True)
+        return ("set-member", "--institution", trader.member, "--name", "Trader", "--routing", trader.routing, "--inbox",
+                self.chance.choice(trader.accounts[:2]), "--envelope-key", self.public_key("make-key", keys / str(len(self.orders))))
+
+    def list_again(self, trader):
+        self.order(*self.listing(trader))
+
+    def limit_key(self, trader):
+        self.order("admit-gateway", "--gateway", trader.book, "--institution", trader.member, "--rights", "read,pay,answer,accounts",
+                   "--public-key", self.public_key("show", self.keys[trader.book - self.run.gateways]),
+                   "--max-paid", self.chance.choice([30_000, 10**9]))
 
     def order(self, verb, *flags, timeout=5):
         command = ["keelhold", "admin", verb, "--dir", self.run.dir, "--json", "--timeout", timeout, *flags]
@@ -88,7 +112,8 @@ class ClearingHouse:
 
     def operate(self):
         while not self.run.ending:
-            self.run.draw("order", [self.suspend, self.cap, self.fund, self.close_window], self.chance)(self.chance.choice(self.traders))
+            orders = [self.suspend, self.cap, self.fund, self.close_window] + [self.list_again, self.limit_key] * self.is_routed
+            self.run.draw("order", orders, self.chance)(self.chance.choice(self.traders))
             time.sleep(self.chance.random() * 2)
 
     def start(self):
@@ -181,6 +206,9 @@ class ClearingHouse:
                 "another net": (self.judge_windows, nets | {"1": nets["1"] + collections.Counter("0")}),
                 "a lost expiry": (self.judge_feeds, changed(lambda _: [], type="expiry"), rows),
                 "an early answer": (self.judge_real_time, [(0, 0, *row[2:]) if row[3] == "void" else row for row in rows])}
+        if self.is_routed:
+            lies["an offer that ended twice"] = (judge_offers, self.run, self.traders, [
+                copy for entry in entries for copy in (twice(entry) if "accepted_into" in entry["details"] else [entry])])
         for name, (judge, *arguments) in lies.items():
             with mock.patch.object(self.run, "broke") as noticed:
                 judge(*arguments)
@@ -195,7 +223,11 @@ class ClearingHouse:
         self.judge_windows(nets)
         self.judge_feeds(entries, rows)
         self.judge_real_time(rows + other_rows)
+        if self.is_routed:
+            judge_offers(self.run, self.traders, entries)
         counts = collections.Counter(entry["type"] if entry["outcome"] == "ok" else entry["outcome"] for entry in entries)
+        counts.update(f"offers {call.said['status']}" for one in self.traders if self.is_routed
+                      for call in one.payments if call.kind == "hold")
         if missing := {"hold", "capture", "void", "expiry", "return", "account_state", "suspension", "window_closed"} - counts.keys():
             self.run.broke("the driver", f"the journal has no {sorted(missing)}")
         else:

@@ -20,6 +20,7 @@ DIR keeps the logs, faults.log and result.json. The exit status is 1 if any prom
     faults.py --out r9 --hostile persist --power-cuts --faults roll_back,roll_back,blackout,one_witness,witnesses --long 0
     faults.py --out r10 --twins 2 --faults gateway,empty_gateway,kill,cut_seat      # each retry goes to either of two gateways
     faults.py --out r11 --rate 3000 --period 960 --power-cuts --faults reused_logs --long 0
+    faults.py --out r12 --routed 1 --twins 2                 # under version 3, with offers, envelopes and keys' limits
 
 tests/cluster/test_faults.py has the runs of `make soak`, and docs/promises.md the promises.
 """
@@ -90,7 +91,7 @@ def arguments(p):
     p.add_argument("--seed", default="1")
     for name, value in dict(replicas=4, doors=1, period=20, accounts=2000, gateways=200, institutions=40, rate=500,
                             seconds=300, calm=70, http=3, members=3, patience=150, linger=0, largest_batch=1000,
-                            careless=1, clearing=1, payroll=40, hold=0, longest_wait=10, twins=1, surge=0).items():
+                            careless=1, clearing=1, routed=0, payroll=40, hold=0, longest_wait=10, twins=1, surge=0).items():
         p.add_argument("--" + name.replace("_", "-"), type=int, default=value)
     p.add_argument("--segment-bits", type=int, default=10)
     p.add_argument("--up", default="", help="more flags for `keelhold up`")
@@ -496,7 +497,7 @@ class Run:
         if not self.wait_until_whole():
             return False
         if args.clearing:
-            self.house = ClearingHouse(self, args.seed, args.institutions, self.serve_new_member)
+            self.house = ClearingHouse(self, args.seed, args.institutions, self.serve_new_member, bool(args.routed))
         self.zero = int(time.time()) + 20  # time for bench to connect
         load = ["--rate", args.rate, "--seconds", args.seconds, "--gateways", args.gateways]
         load += ["--surge-rate", args.surge, "--surge-from", SURGE_S.start, "--surge-seconds", len(SURGE_S)] * bool(args.surge)
@@ -519,7 +520,7 @@ class Run:
         for twin in range(args.twins):
             port = first_port + TWIN_PORTS * twin
             (home := self.out / f"gateway{number}{'+' * twin}").mkdir()
-            for name in "genesis", "cluster.toml", "keys":
+            for name in "genesis", "cluster.toml", "keys", "envelope-keys":
                 (home / name).symlink_to(self.dir / name)
             unit = Unit(home.name, "gateway", None, f"127.0.1.{port - 8469}", ["keelhold", "gateway", "--dir", str(home),
                         "--gateway", str(number), "--timeout", "2", "--listen", f"127.0.0.1:{port}", *flags], self.out / "gateways.log")

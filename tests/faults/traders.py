@@ -70,9 +70,11 @@ class Trader:
         sent_us, done_us, said = caller.ask(f"/v1/accounts/{account}/balance")
         self.reads.append((sent_us, done_us, self.book, "balance", 0, account, 0, 0, "ok", said["position"], said["balance"]))
 
+    def acts(self):
+        return [self.pay, self.answer] * 8 + [self.repeat, self.read_balance] * 3 + [self.open_account, self.set_state]
+
     def trade(self, index, traders):
-        caller = self.new_caller(index)
-        acts = [self.pay, self.answer] * 8 + [self.repeat, self.read_balance] * 3 + [self.open_account, self.set_state]
+        caller, acts = self.new_caller(index), self.acts()
         while not self.run.ending:
             with suppress(TimeoutError):
                 caller.chance.choice(acts)(caller, traders)
@@ -88,6 +90,7 @@ class Trader:
                 continue
             written = entry | dict(detail.split("=") for detail in entry["details"].split())
             written |= {"hold": entry["related"], "original": entry["related"], "account": entry["credit"], "count": entry["amount"]}
+            written["credit"] = written.get("accepted_into", entry["credit"])
             compared = ("id", "debit", "credit", "amount", "hold", "original", "account", "count", "code", "state")
             if any(said.get(name) != asked[name] for name in asked) or any(said[n] != written.get(n) for n in compared if n in said):
                 self.run.broke("a call was altered", f"asked {asked}, told {said}, and the journal has {entry}")

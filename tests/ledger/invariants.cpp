@@ -20,6 +20,7 @@ class OwnBooks {
 
   Expected<> add(const Entry& entry) {
     KEELHOLD_TRY(check_order(entry));
+    REQUIRE(version_ >= 3 || !entry.needs_version_3());
     KEELHOLD_TRY(count(entry));
     if (entry.verdict == Verdict::ok) {
       KEELHOLD_TRY(follow_holds(entry));
@@ -116,7 +117,14 @@ class OwnBooks {
       --members_[*hold.first_member].holds;
       const bool is_due = ended < era_start_ || std::get<tail::Hold>(hold.tail).expires_at <= entry.time;
       REQUIRE(is_due == (entry.type() == EntryType::expiry));
-      REQUIRE(entry.debit == hold.debit && entry.credit == hold.credit && entry.amount <= hold.amount);
+      REQUIRE(entry.debit == hold.debit && entry.amount <= hold.amount);
+      if (hold.route() != nullptr && !is_due) {
+        REQUIRE(entry.needs_version_3() && entry.first_member == hold.second_member &&
+                entry.amount == hold.amount);
+        REQUIRE(accounts_.at(entry.credit).member == hold.second_member);
+      } else {
+        REQUIRE(!entry.needs_version_3() && entry.credit == hold.credit);
+      }
       if (entry.type() == EntryType::void_hold) REQUIRE(entry.first_member == hold.second_member);
     }
     return {};

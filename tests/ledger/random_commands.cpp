@@ -59,6 +59,7 @@ Call RandomCommands::call(GatewayId signer) {
 }
 
 CallOperation RandomCommands::operation(MemberId member, bool is_atomic) {
+  if (draws_later(is_atomic ? 1 : 35)) return later_operation(member);
   const u64 draw = random_.below(is_atomic ? 55 : 100);
   if (draw < 35) return transfer(member);
   if (draw < 55) return PlaceHold{transfer(member), random_.one_of<u32>({0, 1, 2, 5, 5, 60, 2'592'000})};
@@ -91,11 +92,17 @@ ReturnPayment RandomCommands::payment_back(MemberId member) {
 }
 
 LedgerRead RandomCommands::read() {
+  if (draws_later(30)) {
+    return random_.one_of<LedgerRead>({ReadRights{}, ReadListing{ReadListing::By::member, member()},
+                                       ReadListing{ReadListing::By::place, member()},
+                                       ReadListing{ReadListing::By::routing, routing_of(member())}});
+  }
   return random_.one_of<LedgerRead>(
       {ReadBalance{account()}, ReadMember{}, ReadBook{gateway()}, ReadWindow{window()}});
 }
 
 NumberedAction RandomCommands::numbered_action() {
+  if (draws_later(30)) return later_action();
   const MemberId target = member();
   const MemberRow* row = test_.state().find_member(target);
   const auto quota = [&] { return random_.one_of<std::optional<u64>>({std::nullopt, 1, 3, 100, 100}); };
@@ -122,6 +129,62 @@ NumberedAction RandomCommands::numbered_action() {
   if (draw < 97) return RevokeGateway{gateway()};
   if (draw < 99) return SetTime{random_.one_of({Time{}, Time{}, Time{-1s}})};
   return RaiseVersion{random_.one_of({first_ledger_version, newest_ledger_version})};
+}
+
+bool RandomCommands::draws_later(u64 percent) {
+  return later_.percent(percent) && (test_.state().counters().version >= 3 || later_.percent(1));
+}
+
+ListingRow RandomCommands::listing_of(MemberId member) const {
+  const auto index = test_.state().index_of(member);
+  return (index ? test_.state().directory().of_member(*index) : std::nullopt).value_or(ListingRow{});
+}
+
+CallOperation RandomCommands::later_operation(MemberId member) {
+  const u64 draw = random_.below(100);
+  if (draw < 30) return AcceptOffer{hold(), account_of(member)};
+  if (draw < 40) return RejectOffer{hold(), {'A', 'C', '0', '1'}};
+  const auto key_of = [&](const ListingRow& row) {
+    return random_.percent(95) ? random_.one_of({row.key, row.former_key})
+                               : PublicKey{static_cast<u8>(random_.below(5))};
+  };
+  const ListingRow payee = listing_of(this->member());
+  return MakePayment{account_of(member),
+                     amount(),
+                     random_.bytes<16>(),
+                     payee.routing,
+                     random_.one_of<u32>({0, 0, 1, 5, 60, 60, 60, 61}),
+                     std::string(random_.below(36), 'e'),
+                     std::string(random_.below(3) * 70, 'r'),
+                     envelope_between(key_of(listing_of(member)), key_of(payee))};
+}
+
+NumberedAction RandomCommands::later_action() {
+  const u64 draw = random_.below(100);
+  const MemberId target = member();
+  if (draw < 50) {
+    const RoutingNumber routing =
+        routing_of(random_.percent(80) ? target : random_.below(5)) + random_.percent(5);
+    return ListMember{target,
+                      {routing,
+                       random_.percent(95) ? "Credit Union" : "",
+                       account_of(target),
+                       {static_cast<u8>(random_.below(5))},
+                       random_.percent(20)}};
+  }
+  if (draw < 58) return FundMember{target, FundAccount{account_of(member()), amount()}};
+  if (draw < 65) return FundMember{target, DefundAccount{account_of(member()), amount()}};
+  // Often with a key that is in use, here or under another number.
+  const auto& books = test_.state().books();
+  const auto number = static_cast<GatewayId>(random_.below(books.size()));
+  const PublicKey key =
+      random_.one_of({books[number].key, books[random_.below(books.size())].key, random_.bytes<32>()});
+  const AdmitGateway admission{number, test_.state().members()[books[number].member].id, key};
+  if (draw < 70) return admission_after(books[number].last_stop, admission);
+  return AdmitWithRights{admission,
+                         books[number].last_stop,
+                         {{random_.percent(90), random_.percent(90), random_.percent(80)},
+                          random_.one_of<std::optional<Amount>>({std::nullopt, 100, 400, 1500})}};
 }
 
 StopAction RandomCommands::stop_action() {

@@ -9,7 +9,7 @@ namespace keelhold::fakes {
 // `read_to`, so no key may get two verdicts.
 class RandomCommands {
  public:
-  RandomCommands(TestLedger& test, u64 seed) : test_(test), random_(seed) {}
+  RandomCommands(TestLedger& test, u64 seed) : test_(test), random_(seed), later_(~seed) {}
 
   void step();
 
@@ -25,6 +25,11 @@ class RandomCommands {
   LedgerRead read();
   NumberedAction numbered_action();
   StopAction stop_action();
+  // Whether to send something that only version 3 has. Before that version it seldom is.
+  bool draws_later(u64 percent);
+  CallOperation later_operation(MemberId member);
+  NumberedAction later_action();
+  ListingRow listing_of(MemberId member) const;
 
   // Each of these mostly exists.
   AccountId account();
@@ -37,6 +42,7 @@ class RandomCommands {
 
   TestLedger& test_;
   Random random_;
+  Random later_;
   std::vector<Call> calls_;
   std::vector<GatewayCommand> commands_;
 };

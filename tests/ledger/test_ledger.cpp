@@ -50,6 +50,18 @@ Expected<ClearingLedger> ledger_from(const Snapshot& pages) {
   return ledger;
 }
 
+RoutingNumber routing_of(MemberId member) {
+  RoutingNumber routing = 21'000'000 + member % 1000 * 10;
+  while (!is_routing_number(routing)) ++routing;
+  return routing;
+}
+
+Envelope envelope_between(const PublicKey& payer, const PublicKey& payee) {
+  Envelope envelope = encode(payer);
+  append_encoded(envelope, payee);
+  return envelope;
+}
+
 TestLedger::TestLedger(const LedgerShape& shape) : shape_(shape), ledger_(first_state()) {
   block(0s);
 }

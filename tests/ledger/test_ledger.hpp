@@ -29,6 +29,11 @@ Snapshot pages_of(ClearingLedger& ledger);
 Snapshot pages_of(LedgerState& state);
 Expected<ClearingLedger> ledger_from(const Snapshot& pages);
 
+// With a right check digit.
+RoutingNumber routing_of(MemberId member);
+// A ledger looks only at an envelope's keys.
+Envelope envelope_between(const PublicKey& payer, const PublicKey& payee);
+
 struct LedgerShape {
   // So account k and gateway k belong to member k % 3.
   Opening opening{.accounts = 12, .gateways = 6, .institutions = 3, .balance = 1000};

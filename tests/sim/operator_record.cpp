@@ -31,6 +31,7 @@ std::optional<NumberedAction> action_in(const Entry& entry) {
   if (const auto* settled = std::get_if<tail::WindowSettled>(&entry.tail))
     return SettleWindow{settled->window, entry.reference};
   if (const auto* raised = std::get_if<tail::Version>(&entry.tail)) return RaiseVersion{raised->version};
+  if (const auto* listed = std::get_if<tail::Listed>(&entry.tail)) return ListMember{listed->member, listed->listing};
   return std::nullopt;
 }
 

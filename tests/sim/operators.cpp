@@ -23,6 +23,10 @@ void Operators::begin() {
   acting_ = true;
   // Members make most of their calls early, so a cap that came later would seldom decline one.
   if (random_.percent(50)) submit(sign({1, SetLimits{draw_member(), {std::optional<Amount>(40)}}}), 5s);
+  // So would a listing.
+  for (MemberId member = 0; member < 3 && world_.plan.has_every_operation && world_.plan.shape.opening_version >= 3; ++member) {
+    stage_.scheduler.after(member * 500ms, [this, member] { submit(sign({next_serial_, draw_listing(member % 2)}), 5s); });
+  }
   act_later();
 }
 

@@ -42,6 +42,7 @@ class Operators {
   // In operators_house.cpp.
   void act_as_house(Duration patience);
   NumberedAction draw_clearing_order();
+  ListMember draw_listing(MemberId member);
   MemberId draw_member();
   void sign_stop(OperatorDesk& desk);
   void submit_stop(OperatorDesk& desk, StopAction action);

@@ -29,11 +29,18 @@ MemberId Operators::draw_member() {
   return random_.percent(85) ? static_cast<MemberId>(random_.below(founders)) : founders;
 }
 
+ListMember Operators::draw_listing(MemberId member) {
+  constexpr std::array<RoutingNumber, 4> numbers{231380104, 121042882, 21000021, 11000015};
+  const PublicKey key{static_cast<u8>(1 + random_.below(3))};
+  return {member, {numbers.at(member % numbers.size()), "Member", member, key, random_.percent(10)}};
+}
+
 NumberedAction Operators::draw_clearing_order() {
   const u64 choice = random_.below(100);
   const MemberId member = draw_member();
   if (world_.plan.shape.opening_version < newest_ledger_version && choice % 4 == 0)
     return RaiseVersion{newest_ledger_version};
+  if (world_.plan.shape.opening_version >= 3 && choice % 3 == 0) return draw_listing(member);
   if (choice < 40 && suspensions_.contains(member)) return ResumeMember{member, suspensions_[member]};
   if (choice < 5) return ResumeMember{member, no_position};
   if (choice < 50) {

@@ -79,6 +79,7 @@ CallContents Workload::draw_call(const Member& member) {
 CallOperation Workload::draw_operation(const Member& member, bool is_atomic) {
   Payment payment = draw_payment(member);
   if (!world_.plan.has_every_operation) return payment;
+  if (auto routed = is_atomic ? std::nullopt : draw_routed(member, payment)) return std::move(*routed);
   if (random_.percent(20)) {
     payment.details = {static_cast<MemberId>(random_.below(2)), std::string(random_.below(36), 'e'),
                        std::string(random_.below(141), 'r')};
@@ -103,6 +104,29 @@ CallOperation Workload::draw_operation(const Member& member, bool is_atomic) {
     return SetAccountState{payment.debit,
                            static_cast<AccountState>(random_.percent(70) ? 0 : random_.below(4))};
   return CancelKey{};
+}
+
+std::optional<CallOperation> Workload::draw_routed(const Member& member, const Payment& payment) {
+  for (const SeenEvents& seen : std::span(world_.record.events).subspan(pages_scanned_)) {
+    for (const PageEntry& event : seen.entries) {
+      if (event.view.head.type != static_cast<u8>(EntryType::listing)) continue;
+      const auto [listed, listing] = std::get<tail::Listed>(decode_view(event.view).value().tail);
+      listings_[listed] = listing;
+    }
+  }
+  pages_scanned_ = world_.record.events.size();
+  const MemberId own = member.id() % world_.plan.shape.opening.institutions;
+  if (!listings_.contains(own) || random_.percent(60)) return std::nullopt;
+
+  world_.stage.count("payments by routing number, and answers");
+  const u64 choice = random_.below(100);
+  if (choice < 30) return AcceptOffer{draw_event(EntryType::hold).position, payment.debit};
+  if (choice < 40) return RejectOffer{draw_event(EntryType::hold).position, {'A', 'C', '0', '1'}};
+  const Listing& payee = std::next(listings_.begin(), static_cast<std::ptrdiff_t>(random_.below(listings_.size())))->second;
+  Envelope envelope = encode(listings_.at(own).envelope_key);
+  append_encoded(envelope, payee.envelope_key);
+  envelope.resize(random_.between(envelope.size(), limits::envelope_bytes), 1);
+  return MakePayment{payment.debit, payment.amount, payment.reference, payee.routing, random_.one_of<u32>({0, 1, 5, 30}), "", "", envelope};
 }
 
 PageEntry Workload::draw_event(EntryType type) {

@@ -22,12 +22,16 @@ class Workload {
   CallContents draw_call(const Member& member);
   CallOperation draw_operation(const Member& member, bool is_atomic);
   Payment draw_payment(const Member& member);
+  // A payment by routing number or an answer, once feeds have shown that the member is listed.
+  std::optional<CallOperation> draw_routed(const Member& member, const Payment& payment);
   // A recent `ok` entry of that type, from any member's feed. With none, a made-up one.
   PageEntry draw_event(EntryType type);
   AccountId draw_account(std::optional<InstitutionId> owner);
 
   World& world_;
   Random& random_;
+  std::map<MemberId, Listing> listings_;  // as some feed last showed them
+  std::size_t pages_scanned_ = 0;
   bool eased_ = false;
   bool finished_ = false;
 };

@@ -3,7 +3,7 @@
 from .forms import Json
 
 # A verdict has these only if they were sent.
-TERMS = "credit_member", "end_to_end_id", "remittance", "timeout", "hold", "original", "code", "state"
+TERMS = "credit_member", "end_to_end_id", "remittance", "timeout", "wait", "hold", "original", "code", "state"
 # The ledger may fill these in.
 FIGURES = "debit", "credit", "amount", "account", "count"
 REFERENCE_BYTES = 16
@@ -17,6 +17,20 @@ def check_verdict(answer: Json, sent: Json) -> Json:
     if any(_text(answer, name) != _text(sent, name) for name in names) or _reference(answer) != _reference(sent):
         raise ValueError("that is the verdict on another call")
     return answer
+
+
+def check_payment(answer: Json, sent: Json) -> Json:
+    """For a payment by routing number. A rejection adds a `code`, and an envelope that does not open shows no account."""
+    check_verdict(answer | {"code": None}, sent)
+    if answer["status"] in ("unknown", "discarded"):
+        return answer
+    if answer["creditor"] not in (sent["creditor"], {"routing": sent["creditor"]["routing"]}):
+        raise ValueError("that is the verdict on another payment")
+    return answer
+
+
+def check_answer(answer: Json, sent: Json) -> Json:
+    return check_verdict(answer, {"hold": sent["payment"], "credit": sent.get("credit"), "code": sent.get("reject")})
 
 
 def check_reading(answer: Json, asked: Json) -> Json:

@@ -12,13 +12,13 @@ OLD_OUTCOMES = "ok", "invalid", "forbidden", "insufficient_funds", "decided_earl
 KINDS = dict(enumerate([
     "transfer", "hold", "capture", "void", "expiry", "return", "opening", "account_state", "cancellation", "void_ids", "funding",
     "defunding", "admission", "revocation", "member_added", "limits", "suspension", "resumption", "window", "window_closed",
-    "window_settled", "set_time", "version", "recovery"]))
+    "window_settled", "set_time", "version", "recovery", "listing"]))
 OUTCOMES = dict(enumerate([
     "ok", "invalid", "forbidden", "insufficient_funds", "member_suspended", "debit_blocked", "exceeds_net_debit_cap", "exceeds_quota",
     "wrong_member", "credit_closed", "credit_blocked", "no_open_hold", "exceeds_pending_amount", "too_late", "exceeds_returnable_amount",
     "not_empty", "linked_failed"]))
 
-FORMAT_3 = 130
+FORMAT_3 = 130, 131
 HEAD_BYTES = 62
 SALT_BYTES = 16
 BYTES_BEFORE_TAIL = 147
@@ -39,6 +39,7 @@ class Entry:
     id: int | None
     end_to_end_id: str | None = None
     remittance: str | None = None
+    routing: str | None = None  # of a payment by routing number, whose `credit` is the inbox. Its envelope stays shut
 
     @property
     def is_settled(self) -> bool:
@@ -72,7 +73,7 @@ def _read_side(reader: Reader, domain: str, size: int) -> tuple[bytes, bytes | N
     return digest(domain, salted), salted[SALT_BYTES:]
 
 
-def _read_texts(kind: str, tail: bytes) -> tuple[str | None, str | None]:
+def _read_texts(kind: str, tail: bytes) -> tuple[str | None, str | None, str | None]:
     """A tail is stored without its trailing zeros. One that cannot be read has no texts, and will fail its proof."""
     reader = Reader(tail + bytes(MAX_ENTRY_BYTES))
 
@@ -82,16 +83,16 @@ def _read_texts(kind: str, tail: bytes) -> tuple[str | None, str | None]:
     try:
         if kind == "return":
             reader.unpack("Q Q q 4s")  # the original's position, amount and time; the code
-            return None, text()
+            return None, text(), None
         if kind not in ("transfer", "hold"):
-            return None, None
+            return None, None, None
         if kind == "hold":
             reader.unpack("I q")  # timeout, expiry
         if reader.flag():
             reader.number("I")  # credit_member
-        return text(), text()
+        return text(), text(), f"{reader.number('I'):09}" if reader.flag() else None
     except Malformed:
-        return None, None
+        return None, None, None
 
 
 def read_view(reader: Reader) -> Leaf:
@@ -105,6 +106,6 @@ def read_view(reader: Reader) -> Leaf:
     kind = KINDS.get(type, "unknown")
     entry = Entry(kind, OUTCOMES.get(verdict, "unknown"), debit, credit, amount, _reference(reference), to_datetime(time), book, id,
                   *_read_texts(kind, tail))
-    if format != FORMAT_3 or length != BYTES_BEFORE_TAIL + len(tail) or length > MAX_ENTRY_BYTES:
+    if format not in FORMAT_3 or length != BYTES_BEFORE_TAIL + len(tail) or length > MAX_ENTRY_BYTES:
         return Leaf(entry, None)
     return Leaf(entry, digest("keelhold/entry", head + first_seal + second_seal + tail))

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from datetime import datetime
 
 from .outcomes import Decline
-from .readings import AccountState, Movement, WindowTotals
+from .readings import AccountState, Listing, Movement, WindowTotals
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -30,7 +30,11 @@ class PaymentEvent(Event, Movement):
     debit_member: int
     expires_at: datetime | None = None
     false_original: int | None = None  # of a transfer whose payer falsely called it a return of that position
-    unchecked: bool = False  # of a return whose original could not be read in time
+    unchecked: bool = False  # of a return or an answer whose original could not be read in time
+
+    def is_offer_to(self, member: int) -> bool:
+        """Whether it asks that member to accept or reject it."""
+        return self.type == "hold" and self.wait is not None and self.credit_member == member
 
     def balance_changes(self, member: int) -> dict[int, int]:
         sides = (self.debit_member, self.debit, -self.amount), (self.credit_member, self.credit, self.amount)
@@ -64,6 +68,13 @@ class LimitsEvent(Event):
 
 
 @dataclass(frozen=True, kw_only=True)
+class ListingEvent(Event, Listing):
+    """The operators have listed your member, or changed its listing."""
+
+    inbox: int
+
+
+@dataclass(frozen=True, kw_only=True)
 class WindowEvent(Event, WindowTotals):
     """A window was closed."""
 
@@ -78,6 +89,8 @@ class OtherEvent(Event):
     """Any other type, also one that only a later release knows."""
     count: int | None = None
     public_key: str | None = None
+    rights: list[str] | None = None
+    max_paid: int | None = None
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -6,8 +6,11 @@ from typing import Any, TypeVar, cast
 
 import cattrs
 
-from .events import AccountEvent, DeclinedEvent, Event, EventPage, FundingEvent, LimitsEvent, OtherEvent, PaymentEvent, WindowEvent
-from .outcomes import Declined, Discarded, Hold, Opened, Outcome, Payment, Pending, Settled, StateChanged, Unknown, Voided
+from .events import (AccountEvent, DeclinedEvent, Event, EventPage, FundingEvent, LimitsEvent, ListingEvent, OtherEvent, PaymentEvent,
+                     WindowEvent)
+from .outcomes import (Accept, Declined, Discarded, Hold, Opened, Outcome, Payment, Pending, Reject, Routed, RoutedPayment, Settled,
+                       StateChanged, Unknown, Voided)
+from .readings import Party
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -17,7 +20,7 @@ OUTCOMES: dict[str, type[Outcome]] = {
 EVENTS: dict[str, type[Event]] = {
     **dict.fromkeys(["transfer", "hold", "capture", "void", "expiry", "return"], PaymentEvent),
     "funding": FundingEvent, "defunding": FundingEvent, "opening": AccountEvent, "account_state": AccountEvent,
-    "limits": LimitsEvent, "window": WindowEvent}
+    "limits": LimitsEvent, "listing": ListingEvent, "window": WindowEvent}
 LIMITS = "net_debit_cap", "max_accounts", "max_holds", "max_returns"
 
 _converter = cattrs.Converter()
@@ -35,6 +38,21 @@ def payment_json(payment: Payment | Hold) -> Json:
     json = vars(payment) | {"debit": digits(payment.debit), "credit": digits(payment.credit), "amount": digits(payment.amount)}
     if isinstance(payment, Hold):
         json |= {"pending": True, "timeout": digits(payment.timeout)}
+    return _present(json)
+
+
+def routed_json(payment: RoutedPayment) -> Json:
+    json = {name: _present(vars(value)) if isinstance(value, Party) else value for name, value in vars(payment).items()}
+    return _present(json) | {name: digits(json[name]) for name in ("debit", "amount", "wait") if json[name] is not None}
+
+
+def answer_json(answer: Accept | Reject) -> Json:
+    if isinstance(answer, Accept):
+        return {"payment": digits(answer.payment), "credit": digits(answer.credit)}
+    return {"payment": digits(answer.payment), "reject": answer.code}
+
+
+def _present(json: Json) -> Json:
     return {name: value for name, value in json.items() if value is not None}
 
 
@@ -43,8 +61,10 @@ def structure(json: Json, kind: type[T]) -> T:
 
 
 def outcome_from(json: Json) -> Outcome:
-    if json["status"] == "done":
-        kind: type[Outcome] = Voided if "hold" in json else StateChanged if "state" in json else Opened
+    if "creditor" in json and json["status"] != "declined":
+        kind: type[Outcome] = Routed
+    elif json["status"] == "done":
+        kind = Voided if "hold" in json else StateChanged if "state" in json else Opened
     else:
         kind = OUTCOMES[json["status"]]
     return cast(Outcome, structure(json, kind))

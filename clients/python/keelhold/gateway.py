@@ -6,11 +6,12 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
-from .echoes import check_reading, check_verdict
+from .echoes import check_answer, check_payment, check_reading, check_verdict
 from .events import Event, EventPage
-from .forms import Json, digits, event_from, outcome_from, page_from, payment_json, structure
-from .outcomes import AlreadyDecided, Declined, Discarded, Hold, Opened, Outcome, Payment, Pending, Settled, StateChanged, Unknown, Voided
-from .readings import AccountState, Balance, Health, Member, StatementLine, StatementPage, Window
+from .forms import Json, answer_json, digits, event_from, outcome_from, page_from, payment_json, routed_json, structure
+from .outcomes import (Accept, AlreadyDecided, Declined, Discarded, Hold, Opened, Outcome, Payment, Pending, Reject, Routed, RoutedPayment,
+                       Settled, StateChanged, Unknown, Voided)
+from .readings import AccountState, Balance, Health, Listing, Member, Rights, StatementLine, StatementPage, Window
 from .transport import Attempts, Transport, UnavailableError
 
 T = TypeVar("T")
@@ -61,6 +62,24 @@ class Gateway:
         if isinstance(payment, Hold):
             raise TypeError("Place a Hold with hold().")
         return self._call("/v1/transfers", key, payment_json(payment), Settled)
+
+    def pay(self, key: str, payment: RoutedPayment) -> Routed | NoSuccess:
+        """Pays another member's customer. An offer's call returns once it is `settled`, `rejected` or `expired`."""
+        body = routed_json(payment)
+        attempts = self._post("/v1/payments", key, body, lambda json: _expect(check_payment(json, body), Routed), payment.wait or 0)
+        return _outcome_of(attempts, attempts.answer)
+
+    def answer(self, key: str, answers: Iterable[Accept | Reject]) -> Sequence[Settled | Voided | NoSuccess]:
+        """Ends up to 1,000 offers to your member. Credit a customer only once its acceptance is Settled."""
+        def parse(json: Json) -> Settled | Voided | NoSuccess:
+            if json["status"] == "done":
+                return structure(json, Voided)
+            return _expect(json, Settled)
+
+        sent = [answer_json(answer) for answer in answers]
+        attempts = self._post("/v1/answers", key, {"answers": sent},
+                              lambda json: [parse(check_answer(*pair)) for pair in zip(json["answers"], sent, strict=True)])
+        return [_outcome_of(attempts, attempts.answer[index] if attempts.answer else None) for index in range(len(sent))]
 
     def hold(self, key: str, hold: Hold) -> Pending | NoSuccess:
         """Reserves the money until it is captured or voided, or expires."""
@@ -164,6 +183,13 @@ class Gateway:
     def member(self) -> Member:
         return self._read_as("/v1/member", Member)
 
+    def members(self) -> list[Listing]:
+        """Those that can be paid by routing number."""
+        return self._read("/v1/members", lambda json: structure(json["members"], list[Listing]))
+
+    def rights(self) -> Rights:
+        return self._read_as("/v1/rights", Rights)
+
     def window(self, number: int) -> Window:
         return self._read_as(f"/v1/windows/{digits(number)}", Window, window=digits(number))
 
@@ -186,10 +212,10 @@ class Gateway:
         attempts = self._post(path, key, body, lambda json: _expect(check_verdict(json, body | in_path), success))
         return _outcome_of(attempts, attempts.answer)
 
-    def _post(self, path: str, key: str, body: Json, parse: Callable[[Any], T]) -> Attempts[T]:
+    def _post(self, path: str, key: str, body: Json, parse: Callable[[Any], T], lasts: int = 0) -> Attempts[T]:
         if not isinstance(key, str) or not re.fullmatch("[!-~]{1,255}", key):
             raise TypeError("The idempotency key must be a string of 1 to 255 ASCII characters without spaces.")
-        attempts = self._transport.insist(path, parse, key=key, body=body)
+        attempts = self._transport.insist(path, parse, key=key, body=body, lasts=lasts)
         # A refusal speaks for its own attempt alone, and a proxy may have made others. Only one that is about the contents covers those
         # too, since every attempt shares them: a 422, or the 404 for a return's original.
         refusal = attempts.refusal

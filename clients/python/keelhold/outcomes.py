@@ -4,7 +4,7 @@ from dataclasses import KW_ONLY, dataclass
 from datetime import datetime
 from typing import Literal
 
-from .readings import AccountState, Details, Movement
+from .readings import AccountState, Details, Movement, Party
 
 
 @dataclass(frozen=True)
@@ -31,6 +31,32 @@ class Hold(Terms):
 
 
 @dataclass(frozen=True, kw_only=True)
+class RoutedPayment:
+    """To another member's customer. With `wait`, of 1 to 60 seconds, that member has so long to accept it."""
+
+    debit: int
+    amount: int
+    creditor: Party
+    debtor: Party | None = None
+    wait: int | None = None
+    reference: str | None = None
+    end_to_end_id: str | None = None
+    remittance: str | None = None
+
+
+@dataclass(frozen=True)
+class Accept:
+    payment: int  # the offer's position
+    credit: int  # your account that takes the money
+
+
+@dataclass(frozen=True)
+class Reject:
+    payment: int
+    code: str  # such as "AC01"
+
+
+@dataclass(frozen=True, kw_only=True)
 class Verdict:
     """One from before the upgrade to format 3 has no time."""
     id: int
@@ -49,6 +75,20 @@ class Pending(Verdict, Movement):
     """The money was reserved. `position` names the hold."""
     expires_at: datetime
     status: Literal["pending"] = "pending"
+
+
+@dataclass(frozen=True, kw_only=True)
+class Routed(Verdict, Details):
+    """A payment by routing number that was not declined. Only a `settled` one has moved money.
+
+    An offer's `end_position` is that of the entry that ended it, and a `rejected` one has a `code`. Only look_up() says `pending`.
+    """
+
+    status: Literal["settled", "rejected", "expired", "pending"]
+    debit: int
+    amount: int
+    expires_at: datetime | None = None
+    end_position: int | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -113,4 +153,4 @@ class AlreadyDecided:
     status: Literal["already_decided"] = "already_decided"
 
 
-Outcome = Settled | Pending | Voided | Opened | StateChanged | Declined | Discarded | Unknown
+Outcome = Settled | Pending | Routed | Voided | Opened | StateChanged | Declined | Discarded | Unknown

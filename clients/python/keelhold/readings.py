@@ -8,8 +8,20 @@ AccountState = Literal["active", "debits_blocked", "frozen", "closed"]
 
 
 @dataclass(frozen=True, kw_only=True)
+class Party:
+    """A member's customer. Only a creditor has `routing`. The other two are missing if the envelope does not open."""
+
+    routing: str | None = None  # nine digits
+    account: str | None = None  # as that member writes it: 1 to 34 ASCII characters
+    name: str | None = None  # up to 70 bytes of UTF-8
+
+
+@dataclass(frozen=True, kw_only=True)
 class Details:
-    """What may go with a payment. A capture, void or expiry has `hold`, and a return has `original` and `code`."""
+    """What may go with a payment. A capture, void or expiry has `hold`, and a return has `original` and `code`.
+
+    A payment by routing number has `creditor`, and so has the answer that ends it. An offer has `wait`.
+    """
     reference: str = ""
     credit_member: int | None = None
     end_to_end_id: str | None = None
@@ -18,6 +30,10 @@ class Details:
     hold: int | None = None
     original: int | None = None
     code: str | None = None
+    creditor: Party | None = None
+    debtor: Party | None = None
+    envelope: Literal["unreadable"] | None = None
+    wait: int | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -34,7 +50,7 @@ class StatementLine(Movement):
     time: datetime
     type: str = "transfer"
     false_original: int | None = None  # of a transfer whose payer falsely called it a return of that position
-    unchecked: bool = False  # of a return whose original could not be read in time
+    unchecked: bool = False  # of a return or an answer whose original could not be read in time
     gateway: int | None = None
     id: int | None = None
 
@@ -68,6 +84,32 @@ class Member:
     max_accounts: int
     max_holds: int
     max_returns: int
+
+
+@dataclass(frozen=True, kw_only=True)
+class Listing:
+    member: int
+    name: str
+    routing: str
+    envelope_key: str
+    inbox_only: bool
+
+
+@dataclass(frozen=True, kw_only=True)
+class TokenRights:
+    name: str
+    rights: list[str]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Rights:
+    """Those of the gateway's key. A call needs its right in the token too."""
+
+    gateway: int
+    rights: list[str]
+    max_paid: int | None = None
+    paid_in_window: int | None = None
+    token: TokenRights | None = None
 
 
 @dataclass(frozen=True, kw_only=True)

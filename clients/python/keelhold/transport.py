@@ -73,19 +73,21 @@ class Transport:
         for gateway in self._gateways:
             gateway.close()
 
-    def insist(self, path: str, parse: Callable[[Any], T], *, key: str | None = None, body: object = None, wait: int = 0) -> Attempts[T]:
+    def insist(self, path: str, parse: Callable[[Any], T], *, key: str | None = None, body: object = None, wait: int = 0,
+               lasts: int = 0) -> Attempts[T]:
         """Repeats a request until it gets a 200 or is refused, or patience ends. With a key it is a POST.
 
-        Only the first attempt asks the gateway to `wait`, since a proxy may have cut it off for that.
+        Only the first attempt asks the gateway to `wait`, since a proxy may have cut it off for that. A body that makes the gateway
+        wait says in `lasts` for how many seconds.
         """
         headers = {} if key is None else {"Idempotency-Key": key, "Content-Type": "application/json"}
         content = None if key is None else json.dumps(body).encode()
-        deadline = time.monotonic() + self._patience + wait
+        deadline = time.monotonic() + self._patience + wait + lasts
         attempts: Attempts[T] = Attempts()
         pause, turn = FIRST_PAUSE, self._current
         while True:
             attempts.count += 1
-            timeout = max(min(deadline - time.monotonic(), self._attempt_timeout + wait, MAX_TIMEOUT), 0.001)
+            timeout = max(min(deadline - time.monotonic(), self._attempt_timeout + wait + lasts, MAX_TIMEOUT), 0.001)
             target, wait = f"{path}&wait={wait}" if wait else path, 0
             try:
                 status, attempts.answer = _exchange(self._gateways[turn], target, {**self._headers, **headers}, content, timeout, parse)

@@ -10,11 +10,11 @@ const OLD_OUTCOMES = [
 const KINDS = [
   "transfer", "hold", "capture", "void", "expiry", "return", "opening", "account_state", "cancellation", "void_ids", "funding",
   "defunding", "admission", "revocation", "member_added", "limits", "suspension", "resumption", "window", "window_closed",
-  "window_settled", "set_time", "version", "recovery",
+  "window_settled", "set_time", "version", "recovery", "listing",
 ] as const;
 const OUTCOMES = ["ok", ...REASONS] as const;
 
-const FORMAT_3 = 130;
+const FORMAT_3 = [130, 131];
 const HEAD_BYTES = 62;
 const SALT_BYTES = 16;
 const BYTES_BEFORE_TAIL = 147;
@@ -35,6 +35,8 @@ export interface Entry {
   reference: string;
   end_to_end_id?: string;
   remittance?: string;
+  /** Of a payment by routing number, whose `credit` is the inbox. Its envelope stays shut. */
+  routing?: string;
   time: Date;
 }
 
@@ -92,7 +94,8 @@ function readTexts(kind: Entry["kind"], tail: Uint8Array): Partial<Entry> {
     if (kind !== "transfer" && kind !== "hold") return {};
     if (kind === "hold") r.bytes(4 + 8);
     r.optional(r.u32);
-    return { ...text("end_to_end_id"), ...text("remittance") };
+    const texts = { ...text("end_to_end_id"), ...text("remittance") };
+    return r.oneOf([false, true]) ? { ...texts, routing: String(r.u32()).padStart(9, "0") } : texts;
   } catch (error) {
     if (error instanceof Malformed) return {};
     throw error;
@@ -116,6 +119,8 @@ export function readView(r: Reader): Leaf {
     ...(first.open && readCallName(new Reader(first.open))),
     ...readTexts(kind, tail),
   };
-  if (head.format !== FORMAT_3 || head.length !== BYTES_BEFORE_TAIL + tail.length || head.length > MAX_ENTRY_BYTES) return { entry };
+  if (!FORMAT_3.includes(head.format) || head.length !== BYTES_BEFORE_TAIL + tail.length || head.length > MAX_ENTRY_BYTES) {
+    return { entry };
+  }
   return { entry, digest: sha256("keelhold/entry\0", headBytes, first.seal, second.seal, tail) };
 }

@@ -2,11 +2,12 @@
 
 import { randomUUID } from "node:crypto";
 
-import { type Fields, isAbout } from "./echoes.js";
+import { type Fields, isAbout, isAboutPayment } from "./echoes.js";
 import { checkOptions } from "./options.js";
 import type {
-  AccountState, Balance, BatchOutcome, CaptureOutcome, Event, EventPage, Health, Hold, HoldOutcome, Id, Member, OpeningOutcome, Outcome,
-  Payment, Return, ReturnOutcome, SettlementWindow, StatementLine, StateOutcome, Via, VoidOutcome,
+  AccountState, Answer, AnswerOutcome, Balance, BatchOutcome, CaptureOutcome, Event, EventPage, Health, Hold, HoldOutcome, Id, Listing,
+  Member, OpeningOutcome, Outcome, Payment, Return, ReturnOutcome, Rights, RoutedOutcome, RoutedPayment, SettlementWindow, StatementLine,
+  StateOutcome, Via, VoidOutcome,
 } from "./types.js";
 
 /** The gateway refused a request. The message says what to change. */
@@ -49,9 +50,9 @@ const FOLLOW_WAIT_GROWTH = 1.01;
 const BIG_FIELDS = new Set([
   "id", "debit", "credit", "amount", "position", "account", "balance", "reserved", "available", "sequence", "timeout", "hold",
   "original", "false_original", "count", "net_debit_cap", "max_accounts", "max_holds", "max_returns", "window", "sum", "net",
-  "funded", "defunded", "debt",
+  "funded", "defunded", "debt", "wait", "payment", "end_position", "inbox", "max_paid", "paid_in_window",
 ]);
-const VERDICTS = new Set(["settled", "pending", "done", "declined", "discarded"]);
+const VERDICTS = new Set(["settled", "pending", "done", "declined", "discarded", "rejected", "expired"]);
 
 /** Whether a body answers the request. A proxy's own page may have any code and type, and a `status` too. */
 type Fits = (body: any) => boolean;
@@ -64,9 +65,9 @@ const isOutcome: Fits = (body) => has("id")(body) && (body.status === "unknown" 
 const isCancellation: Fits = (body) => isOutcome(body) && ["unknown", "discarded"].includes(body.status);
 
 /** The fields are copied as they are sent, since the caller may change its object while the call waits. */
-function isOutcomeOf(fields: object): Fits {
+function isOutcomeOf(fields: object, matches = isAbout): Fits {
   const sent: Fields = JSON.parse(JSON.stringify(fields, toWire));
-  return (body) => isOutcome(body) && isAbout(body, sent);
+  return (body) => isOutcome(body) && matches(body, sent);
 }
 
 export class Gateway {
@@ -91,6 +92,21 @@ export class Gateway {
    */
   transfer(key: string, payment: Payment, via?: Via): Promise<Outcome> {
     return this.call("/v1/transfers", key, via, payment);
+  }
+
+  /** Pays another member's customer. An offer's call returns once it is `settled`, `rejected` or `expired`. */
+  async pay(key: string, payment: RoutedPayment, via?: Via): Promise<RoutedOutcome> {
+    const fits = isOutcomeOf({ ...payment }, isAboutPayment);
+    const result = await this.post("/v1/payments", key, via, payment, fits, Number(payment?.wait) || 0);
+    return outcomeOf(result, result.reply?.body);
+  }
+
+  /** Ends up to 1,000 offers to your member. Credit a customer only once its acceptance is `settled`. */
+  async answer(key: string, answers: Answer[], via?: Via): Promise<AnswerOutcome[]> {
+    const each = answers.map((one: Fields) => isOutcomeOf({ hold: one.payment, credit: one.credit, code: one.reject }));
+    const fits: Fits = (body) => body?.answers?.length === each.length && each.every((isItsOutcome, index) => isItsOutcome(body.answers[index]));
+    const result = await this.post("/v1/answers", key, via, { answers }, fits);
+    return each.map((_, index) => outcomeOf(result, result.reply?.body.answers[index]));
   }
 
   /** Reserves the money until it is captured or voided, or expires. Every call with a key follows the rules of transfer(). */
@@ -129,7 +145,7 @@ export class Gateway {
     const { length } = payments;
     const each = payments.map((payment) => isOutcomeOf({ ...payment }));
     const fits: Fits = (body) => body?.transfers?.length === length && each.every((isItsOutcome, index) => isItsOutcome(body.transfers[index]));
-    const result = await this.pay("/v1/batches", key, via, { transfers: payments, atomic: options.atomic }, fits);
+    const result = await this.post("/v1/batches", key, via, { transfers: payments, atomic: options.atomic }, fits);
     return Array.from({ length }, (_, index) => outcomeOf(result, result.reply?.body.transfers[index]));
   }
 
@@ -138,7 +154,7 @@ export class Gateway {
    * After `already_decided`, repeat the original call to learn its verdict.
    */
   async cancel(key: string, via?: Via): Promise<Extract<Outcome, { detail: string }> | { status: "already_decided" }> {
-    const result = await this.pay("/v1/cancellations", key, via, {}, isCancellation);
+    const result = await this.post("/v1/cancellations", key, via, {}, isCancellation);
     if (result.refusal?.problem.type === "urn:keelhold:problem:already-decided") return { status: "already_decided" };
     return outcomeOf(result, result.reply?.body);
   }
@@ -203,6 +219,15 @@ export class Gateway {
     return this.read("/v1/member", has("debt"));
   }
 
+  /** Those that can be paid by routing number. */
+  async members(): Promise<Listing[]> {
+    return (await this.read("/v1/members", has("members"))).members;
+  }
+
+  rights(): Promise<Rights> {
+    return this.read("/v1/rights", has("rights"));
+  }
+
   window(number: bigint): Promise<SettlementWindow> {
     return this.read(`/v1/windows/${encodeURIComponent(String(number))}`, both(has("net"), echoes("window", number)));
   }
@@ -213,7 +238,7 @@ export class Gateway {
   }
 
   private async call(path: string, key: string, via: Via | undefined, body: object, implied: Fields = {}): Promise<any> {
-    const result = await this.pay(path, key, via, body, isOutcomeOf({ ...body, ...implied }));
+    const result = await this.post(path, key, via, body, isOutcomeOf({ ...body, ...implied }));
     return outcomeOf(result, result.reply?.body);
   }
 
@@ -226,14 +251,14 @@ export class Gateway {
     throw refusal ?? new Error(`No answer from ${this.urls.join(" or ")}: ${trouble}`);
   }
 
-  private async pay(path: string, key: string, via: Via | undefined, body: unknown, fits: Fits) {
+  private async post(path: string, key: string, via: Via | undefined, body: unknown, fits: Fits, lasts = 0) {
     // Headers would send anything else as its text, so that every payment without a key shared "undefined".
     if (typeof key !== "string" || !/^[!-~]{1,255}$/.test(key)) {
       throw new TypeError("The idempotency key must be a string of 1 to 255 ASCII characters without spaces.");
     }
     const fields = { ...gatewayHeader(via), "Idempotency-Key": key, "Content-Type": "application/json" };
     const text = JSON.stringify(body, toWire);
-    const result = await this.insist(path, fits, "POST", fields, text);
+    const result = await this.insist(path, fits, "POST", fields, text, 0, lasts);
     // A refusal speaks for its own attempt alone, and a proxy may have made others. Only one that is about the contents
     // covers those too, since every attempt shares them: a 422, or the 404 for a return's original.
     const status = result.refusal?.problem.status;
@@ -244,15 +269,18 @@ export class Gateway {
   /**
    * Repeats a request until it is answered for now or refused, or patience ends. `reply` is the last 2xx.
    * Only the first attempt asks the gateway to `wait` that many seconds, since a proxy may have cut it off for that.
+   * A body that makes the gateway wait says in `lasts` for how many.
    */
-  private async insist(path: string, fits: Fits, method: string, fields: Record<string, string>, body?: string, wait = 0): Promise<Attempts> {
+  private async insist(
+    path: string, fits: Fits, method: string, fields: Record<string, string>, body?: string, wait = 0, lasts = 0,
+  ): Promise<Attempts> {
     const { token, patienceMs = 60_000, attemptMs = ATTEMPT_MS } = this.options;
     const headers = new Headers(token === undefined ? fields : { ...fields, Authorization: `Bearer ${token}` });
-    const deadline = performance.now() + patienceMs + 1000 * wait;
+    const deadline = performance.now() + patienceMs + 1000 * (wait + lasts);
     const result: Attempts = { attempts: 0, trouble: "" };
     for (let pauseMs = FIRST_PAUSE_MS, turn = this.current; ; this.current = turn = (turn + 1) % this.urls.length) {
       ++result.attempts;
-      const timeoutMs = Math.min(deadline - performance.now(), attemptMs + 1000 * wait);
+      const timeoutMs = Math.min(deadline - performance.now(), attemptMs + 1000 * (wait + lasts));
       const url = new URL(this.urls[turn] + path + (wait === 0 ? "" : `&wait=${wait}`));
       wait = 0;
       try {
@@ -330,7 +358,9 @@ async function exchange(url: URL, request: RequestInit & { headers: Headers }, t
   throw new Error(`HTTP ${response.status}, and no gateway's answer to this request`);
 }
 
-function revive(name: string, value: any) {
+function revive(this: Fields, name: string, value: any) {
+  // A customer's account is a text, with its leading zeros. The ledger's own always stands beside a position.
+  if (name === "account" && !("position" in this)) return value;
   if (value === null || (name === "id" && value.includes("-"))) return value;
   if (BIG_FIELDS.has(name)) return BigInt(value);
   return name === "time" || name === "expires_at" ? new Date(value) : value;

@@ -38,6 +38,32 @@ export interface Return extends Pick<Payment, "amount" | "reference" | "remittan
   code: string;
 }
 
+/** A member's customer. */
+export interface Party {
+  /** As that member writes it: 1 to 34 ASCII characters. */
+  account?: string;
+  /** Up to 70 bytes of UTF-8. */
+  name?: string;
+}
+
+export interface RoutedPayment extends Pick<Payment, "debit" | "amount" | "reference" | "end_to_end_id" | "remittance"> {
+  creditor: Party & { routing: string; account: string };
+  debtor?: Party;
+  /** Makes it an offer, which the payee's member has so long to accept: 1 to 60 seconds. */
+  wait?: bigint;
+}
+
+/** What a payment by routing number shows, and the answer that ends it. If its envelope does not open, that is only `routing`. */
+interface Routed {
+  creditor?: Party & { routing: string };
+  debtor?: Party;
+  envelope?: "unreadable";
+  wait?: bigint;
+}
+
+/** `payment` is the offer's position, and `reject` a code such as "AC01". */
+export type Answer = { payment: bigint; credit: bigint } | { payment: bigint; reject: string };
+
 interface Decided {
   id: bigint;
   position: bigint;
@@ -56,6 +82,12 @@ export type ReturnOutcome = Outcome<Money & Return & { original: bigint }>;
 /** The accounts are the `count` numbers from `account` on. */
 export type OpeningOutcome = Outcome<{ count: bigint; reference: string }, { status: "done"; account: bigint }>;
 export type StateOutcome = Outcome<{ account: bigint; state: AccountState }, { status: "done" }>;
+/** An offer's `end_position` is that of the entry that ended it. */
+export type RoutedOutcome = Outcome<
+  Omit<RoutedPayment, keyof Routed> & Routed,
+  { status: "settled" | "expired"; end_position?: bigint } | { status: "rejected"; code: string; end_position: bigint }
+>;
+export type AnswerOutcome = Outcome<{ payment: bigint; code?: string }, { status: "settled" | "done" } & Money>;
 export type BatchOutcome<Sent> = Sent extends { pending: true } ? HoldOutcome : Outcome;
 
 /** By default, a transfer's. */
@@ -86,7 +118,7 @@ export interface Balance {
   position: bigint;
 }
 
-interface Journalled {
+interface Journalled extends Routed {
   position: bigint;
   time: Date;
   /** The book and the id, if your own member made the call. */
@@ -96,7 +128,7 @@ interface Journalled {
   signer?: number;
   /** Of a transfer whose payer falsely called it a return of that position. */
   false_original?: bigint;
-  /** Of a return whose original could not be read in time. */
+  /** Of a return or an answer whose original could not be read in time. */
   unchecked?: true;
 }
 
@@ -115,6 +147,9 @@ interface Moved {
   debit_member: number;
   credit_member: number;
 }
+
+/** The answer to an offer repeats its texts. */
+type Answering = { payment?: bigint } & Pick<Payment, "reference" | "end_to_end_id" | "remittance">;
 
 interface Total {
   count: bigint;
@@ -148,6 +183,25 @@ export interface Member {
   max_returns: bigint;
 }
 
+export interface Listing {
+  member: number;
+  name: string;
+  routing: string;
+  envelope_key: string;
+  inbox_only: boolean;
+}
+
+export type Right = "read" | "pay" | "answer" | "accounts";
+
+/** Those of the gateway's key. A call needs its right in the token too. */
+export interface Rights {
+  gateway: number;
+  rights: Right[];
+  max_paid?: bigint;
+  paid_in_window?: bigint;
+  token?: { name: string; rights: Right[] };
+}
+
 export interface Health {
   cluster: string;
   gateway: number;
@@ -159,15 +213,16 @@ export interface Health {
 export type Event = Journalled & { sequence: bigint } & (
   | ({ type: "transfer"; status: "settled" } & Payment & Moved)
   | ({ type: "hold"; status: "pending"; timeout: bigint; expires_at: Date } & Payment & Moved)
-  | ({ type: "capture"; status: "settled"; hold: bigint } & Moved)
-  | ({ type: "void" | "expiry"; status: "done"; hold: bigint } & Moved)
+  | ({ type: "capture"; status: "settled"; hold: bigint } & Moved & Answering)
+  | ({ type: "void" | "expiry"; status: "done"; hold: bigint; code?: string } & Moved & Answering)
   | ({ type: "return"; status: "settled"; original: bigint; code: string; reference: string; remittance?: string } & Moved)
   | { type: "funding" | "defunding"; status: "done"; account: bigint; amount: bigint; reference: string }
   | { type: "opening"; status: "done"; account: bigint; count: bigint }
   | { type: "account_state"; status: "done"; account: bigint; state: AccountState }
   | { type: "cancellation"; status: "discarded" }
   | { type: "void_ids"; status: "done"; count: bigint }
-  | { type: "admission" | "revocation"; status: "done"; gateway: number; public_key?: string }
+  | { type: "admission" | "revocation"; status: "done"; gateway: number; public_key?: string; rights?: Right[]; max_paid?: bigint }
+  | ({ type: "listing"; status: "done"; inbox: bigint } & Listing)
   | { type: "limits"; status: "done"; net_debit_cap?: bigint | null; max_accounts?: bigint; max_holds?: bigint; max_returns?: bigint }
   | { type: "member_added" | "suspension" | "resumption"; status: "done" }
   | ({ type: "window"; status: "done" } & WindowTotals)

@@ -14,7 +14,7 @@
 namespace keelhold::cli {
 namespace {
 
-constexpr std::size_t most_token_bytes = 1 * kib;
+constexpr std::size_t most_token_bytes = 256 * kib;
 // Together they carry more than the one thread that answers. See journal/http-path-speed.md.
 constexpr std::size_t max_http_threads = 6;
 // They are read in one command.
@@ -119,7 +119,7 @@ Expected<> serve(const ServeOptions& options, Output& output) {
   KEELHOLD_TRY(warm);
   const auto key_files = open_disk_files(local->key_cache_directory());
   KEELHOLD_TRY(key_files);
-  ActingGateway acting(cluster, id, *key);
+  ActingGateway acting(*local, id, *key);
   ClientLoop& client = acting.client;
   Gateway& gateway = acting.gateway;
   Books books({*warm, options.forgets_old_keys}, client.loop(), gateway, *local, **key_files);
@@ -128,8 +128,8 @@ Expected<> serve(const ServeOptions& options, Output& output) {
   KEELHOLD_TRY(await_start(acting, books, started, options));
   const HttpServer* listening = nullptr;
   const Digest old_cursor_secret = sha256({bytes_of("keelhold/cursor"), cluster.id(), key->seed()});
-  Service service({client.loop(), gateway, books, cluster, old_cursor_secret,
-                   [&] { return listening->certificate_expiry(); }},
+  Service service({client.loop(), gateway, books, acting.payments, cluster, old_cursor_secret,
+                   [&] { return listening->certificate_expiry(); }, options.capacity.connections},
                   *access, options.timeout());
 
   const auto server = HttpServer::open(
@@ -158,7 +158,8 @@ Action gateway_command(CLI::App& command) {
   command.add_option("--listen", options->listen, "Anything but loopback needs TLS and a token")
       ->capture_default_str();
   command.add_option("--token-file", options->token_file,
-                     "Requests must carry this file's line as a bearer token");
+                     "Requests must carry a bearer token from this file. It has one token, or lines such as "
+                     "`payroll read,pay TOKEN`");
   command.add_option(
       "--books", options->books,
       "The books to read at the start, as 0,4. /v1/health waits for them (default: its own number)");

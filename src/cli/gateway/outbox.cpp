@@ -37,7 +37,7 @@ Expected<> list(const GatewayOptions& options, Output& output) {
   const GatewayId id = options.gateway.value_or(0);
   const auto key = local->key(id);
   KEELHOLD_TRY(key);
-  ActingGateway acting(local->cluster(), id, *key);
+  ActingGateway acting(*local, id, *key);
   const Time deadline = acting.client.now() + options.timeout();
   const auto readings =
       await<Readings>(acting, [&](auto done) { acting.gateway.read({ReadBook{id}}, deadline, done); });

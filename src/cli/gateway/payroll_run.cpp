@@ -92,6 +92,12 @@ Expected<> PayrollRun::pay(const std::function<void()>& on_progress) {
     payer_.pay(std::move(request), never, awaited);
     const PayAnswer answer = await(awaited).value_or(PayAnswer{});
     KEELHOLD_ASSERT(answer.status != PayStatus::malformed);
+    if (answer.status == PayStatus::no_right) {
+      return failure(
+          "the key of gateway {} lacks the right `pay`: run this again with one that has it, and the same "
+          "--name",
+          acting_.gateway.id());
+    }
     if (!is_final(answer.status)) {
       return failure(
           "the outcome of a batch is unknown ({}): run this again with the same --name, and nothing is paid "

@@ -95,9 +95,8 @@ class Day {
 
   // Each step starts a new one, which knows only what the journal tells it.
   Expected<std::unique_ptr<ActingGateway>> start(GatewayId member) const {
-    return gateways_.key(member).map([&](const SigningKey& key) {
-      return std::make_unique<ActingGateway>(gateways_.cluster(), member, key);
-    });
+    return gateways_.key(member).map(
+        [&](const SigningKey& key) { return std::make_unique<ActingGateway>(gateways_, member, key); });
   }
 
   Expected<CallResult> call(GatewayId member, std::string_view what, const CallOperation& operation,
@@ -105,7 +104,7 @@ class Day {
     std::optional<PayAnswer> answer;
     const auto started = start(member);
     KEELHOLD_TRY(started);
-    auto& [client, gateway] = **started;
+    auto& [client, gateway, payments] = **started;
     BookPayer& payer = gateway.open_book({.book = member, .has_only_new_keys = true});
     const Time deadline = client.now() + timeout;
     client.run_until(gateway, [&] { return !payer.refusal(); }, deadline);

@@ -454,6 +454,7 @@ void BookPayer::on_call_result(const SentCall& sent, Call call, const CallResult
     key->reads_book = true;
     return look_up(key);
   }
+  if (result.disposition == Disposition::not_admitted) return refuse(key, PayStatus::no_right);
   if (result.disposition != Disposition::behind) return refuse(key, PayStatus::unknown);
   // That does not say that nothing happened: this may be a copy of a command that paid.
   if (book_->last_id <= call.read_to) return refuse(key, PayStatus::unknown);
@@ -495,9 +496,11 @@ void BookPayer::answer(const Key& key, const RecordedCall& call, u64 paying_atte
       attempt.done({PayStatus::discarded, call.result, is_replay});
     } else if (is_whole && attempt.atomic == call.atomic && attempt.operations == call.operations) {
       attempt.done({PayStatus::decided, call.result, is_replay});
+    } else if (is_cancellation(attempt.operations)) {
+      attempt.done({PayStatus::already_decided});
     } else {
-      attempt.done(
-          {is_cancellation(attempt.operations) ? PayStatus::already_decided : PayStatus::other_contents});
+      attempt.done({PayStatus::other_contents, call.result, true,
+                    call.result.count == 1 ? call.operations : std::vector<CallOperation>()});
     }
   }
 }

@@ -38,6 +38,7 @@ enum class PayStatus : u8 {
   busy,          // too much is waiting
   dated_ahead,   // a UUIDv7 whose date is over max_key_lead ahead, by this clock or the ledger's
   not_admitted,  // this gateway is revoked, or has another signing key
+  no_right,      // its key may not make such a call, or its member is not listed
   wrong_book,    // the book is unknown, closed, or another member's
   may_be_old,    // it may have been paid from an outbox: see PayerOptions::checks_old_keys
 };
@@ -48,8 +49,10 @@ constexpr bool is_final(PayStatus status) {
 
 struct PayAnswer {
   PayStatus status = PayStatus::unknown;
-  CallResult result;       // with `decided` and `discarded`
+  CallResult result;       // with `decided`, `discarded` and `other_contents`
   bool is_replay = false;  // it came from the journal, or from another request's result
+  std::vector<CallOperation>
+      recorded;  // with `other_contents`: what the key stands for, if that is one operation
 };
 
 struct PayerOptions {

@@ -23,10 +23,7 @@ void record(const PageEntry& proved, const Numbering& positions, RecordedCall& c
   call.operations.push_back(*operation);
   result.verdicts.push_back(entry->verdict);
   result.verdict = result.verdicts.front();
-  const bool leaves_fields_open = std::holds_alternative<CaptureHold>(*operation) ||
-                                  std::holds_alternative<VoidHold>(*operation) ||
-                                  std::holds_alternative<OpenOwnAccounts>(*operation);
-  if (leaves_fields_open && entry->verdict == Verdict::ok) {
+  if (is_filled_in(*entry)) {
     result.filled_in.push_back({side.index, entry->debit, entry->credit, entry->amount});
   }
   if (side.ends_call() && std::ranges::count(result.verdicts, result.verdict) == side.count) {

@@ -17,6 +17,10 @@ enum class ReadError : u8 {
   wrong_book,    // the book is unknown, closed, or another member's
   not_found,
   cursor_lost,  // it is beyond the feed, or its tag is not that entry's
+  too_early,    // it needs version 3 of the ledger
+  not_listed,   // it needs a member that the operators have listed
+  // This one is about the gateway alone.
+  no_envelope_key,  // it holds neither its member's nor the one before
 };
 
 template <class Value>

@@ -10,6 +10,10 @@ namespace {
 // About 1 GB with their callers' state.
 constexpr std::size_t max_waiting_reads = 4'000'000;
 
+bool any_needs_version_3(const std::vector<LedgerRead>& reads) {
+  return std::ranges::any_of(reads, [](const LedgerRead& read) { return needs_version_3(read); });
+}
+
 // Joins the parts in which doors hand out one page.
 class PageParts {
  public:
@@ -106,6 +110,7 @@ bool RouterLink::has_room_to_read() {
 void RouterLink::read(std::vector<LedgerRead> reads, OnRead<Readings> done, IsWanted is_wanted) {
   KEELHOLD_ASSERT(!reads.empty() && reads.size() < limits::operations_per_request);
   auto tell = [done = std::move(done)](GatewayResult result, const VerifiedHeader& attested) {
+    if (result.disposition == Disposition::too_early) return done(tl::unexpected(ReadError::too_early));
     if (result.reads.empty()) return done(tl::unexpected(ReadError::not_admitted));
     done(Readings{std::move(result.reads), result.position, result.admissions, attested});
   };
@@ -125,6 +130,8 @@ void RouterLink::send_read_command() {
     WaitingRead& next = reads_.front();
     if (!next.is_wanted()) continue;
     if (body.reads.size() + next.reads.size() > limits::operations_per_request) break;
+    // A ledger refuses the whole of a command that needs a later version.
+    if (!sent.empty() && any_needs_version_3(next.reads) != any_needs_version_3(sent.front().reads)) break;
     body.reads.insert(body.reads.end(), next.reads.begin(), next.reads.end());
     sent.push_back(std::move(next));
   }

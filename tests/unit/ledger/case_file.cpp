@@ -28,25 +28,29 @@ NAMES(ReturnDetails, "details original original_amount original_time code remitt
 NAMES(WindowTotals, "totals paid_count paid received_count received funded defunded");
 NAMES(MemberLimits, "limits net_debit_cap max_accounts max_holds max_returns");
 NAMES(LimitChanges, "changes net_debit_cap max_accounts max_holds max_returns");
+NAMES(Listing, "listing routing name inbox envelope_key is_inbox_only");
+NAMES(PaymentRoute, "route routing envelope");
+NAMES(Rights, "rights pay answer accounts");
+NAMES(KeyRights, "rights rights max_paid");
 
 NAMES(Entry,
       "entry verdict first_member second_member first_is_payee time debit credit amount reference seed first "
       "second tail");
 NAMES(FirstSide, "side sequence previous book signer id key index count atomic");
 NAMES(SecondSide, "side sequence previous");
-NAMES(tail::Transfer, "transfer details");
-NAMES(tail::Hold, "hold timeout_seconds expires_at details");
-NAMES(tail::Capture, "capture hold is_whole");
-NAMES(tail::Void, "void hold");
+NAMES(tail::Transfer, "transfer details route");
+NAMES(tail::Hold, "hold timeout_seconds expires_at details route");
+NAMES(tail::Capture, "capture hold is_whole accepted_into");
+NAMES(tail::Void, "void hold rejected_as");
 NAMES(tail::Expiry, "expiry hold");
 NAMES(tail::Return, "return details");
 NAMES(tail::Opening, "opening member");
 NAMES(tail::State, "account_state state");
 NAMES(tail::Cancellation, "cancellation");
 NAMES(tail::VoidIds, "void_ids");
-NAMES(tail::Funding, "funding");
-NAMES(tail::Defunding, "defunding");
-NAMES(tail::Admission, "admission gateway member key");
+NAMES(tail::Funding, "funding named_member");
+NAMES(tail::Defunding, "defunding named_member");
+NAMES(tail::Admission, "admission gateway member key rights sharers");
 NAMES(tail::Revocation, "revocation gateway key along_with");
 NAMES(tail::MemberAdded, "member_added member");
 NAMES(tail::Limits, "limits member changes");
@@ -58,6 +62,7 @@ NAMES(tail::WindowSettled, "window_settled window");
 NAMES(tail::SetTime, "set_time not_before");
 NAMES(tail::Version, "version version");
 NAMES(tail::Recovery, "recovery date");
+NAMES(tail::Listed, "listing member listing");
 
 NAMES(GatewayCommand, "gateway version gateway key nonce admissions operations body");
 NAMES(CommandBody, "body calls reads");
@@ -70,10 +75,15 @@ NAMES(ReturnPayment, "return debit credit amount reference details");
 NAMES(OpenOwnAccounts, "open_accounts count reference");
 NAMES(SetAccountState, "set_state account state");
 NAMES(CancelKey, "cancel");
+NAMES(MakePayment, "pay debit amount reference routing wait_seconds end_to_end_id remittance envelope");
+NAMES(AcceptOffer, "accept offer credit");
+NAMES(RejectOffer, "reject offer code");
 NAMES(ReadBalance, "balance account");
 NAMES(ReadMember, "member");
 NAMES(ReadBook, "book book");
 NAMES(ReadWindow, "window window");
+NAMES(ReadListing, "listing by number");
+NAMES(ReadRights, "rights");
 
 NAMES(NumberedCommand, "numbered serial action");
 NAMES(OpenAccounts, "open_accounts member count reference");
@@ -88,6 +98,9 @@ NAMES(DefundAccount, "defund account amount reference");
 NAMES(ResumeMember, "resume_member member suspension");
 NAMES(SettleWindow, "settle_window window reference");
 NAMES(RaiseVersion, "raise_version version");
+NAMES(ListMember, "list_member member listing");
+NAMES(AdmitWithRights, "admit_with_rights admission stop rights");
+NAMES(FundMember, "fund_member member order");
 NAMES(StopCommand, "stop action");
 NAMES(SuspendMember, "suspend_member member resumptions renews");
 NAMES(StopGateway, "revoke_gateway gateway admissions renews");
@@ -97,6 +110,7 @@ NAMES(ShowWindow, "show_window window first_member");
 NAMES(ShowMember, "show_member member");
 NAMES(ShowGateway, "show_gateway gateway");
 NAMES(FindKey, "find_key key other_than wanted_for");
+NAMES(ShowMembers, "show_members first_member");
 
 NAMES(GatewayResult, "result disposition admissions position calls reads");
 NAMES(CallResult, "result disposition id position count time verdict verdicts filled_in");
@@ -107,11 +121,15 @@ NAMES(MemberReading, "member member suspension resumptions sequence window debt 
 NAMES(BookReading, "book last_id dropped_to format1 format1_ended admissions set_back_from");
 NAMES(Format1Book, "format1 last_id last_payment last_origin");
 NAMES(WindowReading, "window state totals entry");
+NAMES(ListingReading, "listing member listing former_key changed_at");
+NAMES(RightsReading, "rights key paid");
 NAMES(OperatorResult, "result disposition verdict position next_serial first_account report");
 NAMES(std::monostate, "none");
 NAMES(WindowReport, "window state members totals first_entry");
 NAMES(MemberTotals, "totals member totals");
 NAMES(GatewayReport, "gateway member key revoked admissions last_stop gateway stopped");
+NAMES(MemberFigures, "member reading highest_debt accounts holds returns listing");
+NAMES(MembersReport, "members members");
 
 template <class T>
 std::string name_of() {

@@ -711,5 +711,231 @@ TEST_F(LedgerCases, TheVersionRisesByOneAndThisReleaseThenStops) {
             "the ledger has version 4, which is from a later release");
 }
 
+// Members 0 and 1 are listed, with the inboxes 0 and 1. Member 2 is not.
+class MemberCases : public LedgerCases {
+ protected:
+  MemberCases() {
+    order(RaiseVersion{3});
+    for (const MemberId member : {0, 1}) EXPECT_EQ(order(ListMember{member, listing(member)}), ok);
+  }
+
+  static PublicKey envelope_key(MemberId member, u8 generation = 0) {
+    return {7, static_cast<u8>(member), generation};
+  }
+  static Listing listing(MemberId member) {
+    return {fakes::routing_of(member), "Caja Niño", member, envelope_key(member)};
+  }
+  static MakePayment payment(AccountId debit, MemberId payee, Amount amount, u32 wait = 0) {
+    return {.debit = debit,
+            .amount = amount,
+            .routing = fakes::routing_of(payee),
+            .wait_seconds = wait,
+            .envelope = fakes::envelope_between(envelope_key(debit % 3), envelope_key(payee))};
+  }
+
+  Verdict admit(GatewayId gateway, const PublicKey& key, const KeyRights& rights) {
+    return order(AdmitWithRights{{gateway, gateway % 3, key}, no_position, rights});
+  }
+  bool is_refused(GatewayId gateway, const CallOperation& operation) {
+    const std::size_t before = test.journal().size();
+    return test.call(gateway, operation).disposition == Disposition::not_admitted &&
+           test.journal().size() == before;
+  }
+};
+
+TEST_F(LedgerCases, Version2AnswersWhatVersion3AddsAsAnEarlierReleaseDoes) {
+  GatewayCommand command = test.command_of(0, {{test.call_of(0, {AcceptOffer{}})}});
+  EXPECT_EQ(test.execute(command).disposition, Disposition::too_early);
+  command.version = 2;
+  EXPECT_EQ(test.execute(command).disposition, Disposition::malformed);
+  EXPECT_EQ(test.execute(test.command_of(0, {.reads = {ReadRights{}}})).disposition, Disposition::too_early);
+  for (const NumberedAction& action :
+       {NumberedAction(ListMember{0, {fakes::routing_of(0), "A", 0, {1}}}),
+        NumberedAction(AdmitWithRights{{0, 0, {1}}}), NumberedAction(FundMember{0, FundAccount{0, 1}})}) {
+    EXPECT_EQ(test.numbered(action).disposition, Disposition::too_early);
+  }
+  EXPECT_EQ(test.clerk(ShowMembers{}).disposition, Disposition::too_early);
+  EXPECT_TRUE(test.journal().empty());
+}
+
+TEST_F(MemberCases, AListingNeedsAFreeRoutingNumberAndAnOwnInbox) {
+  const auto with = [&](const std::function<void(Listing&)>& change) {
+    Listing changed = listing(2);
+    change(changed);
+    return order(ListMember{2, changed});
+  };
+  EXPECT_EQ(with([](Listing& one) { ++one.routing; }), invalid);
+  EXPECT_EQ(with([](Listing& one) { one.routing = fakes::routing_of(1); }), invalid);
+  EXPECT_EQ(with([](Listing& one) { one.inbox = 1; }), invalid);
+  EXPECT_EQ(with([](Listing& one) { one.name = ""; }), invalid);
+  EXPECT_EQ(with([](Listing& one) { one.envelope_key = {}; }), invalid);
+  EXPECT_EQ(test.numbered(ListMember{2, {.name = "two\nlines"}}).disposition, Disposition::too_early);
+  EXPECT_EQ(test.read(0, ReadListing{ReadListing::By::member, 2}), ReadResult(DeclinedRead{invalid}));
+  EXPECT_EQ(with([](Listing& one) { one.routing = 231380104; }), ok);
+  const ListingReading read{
+      2, {231380104, "Caja Niño", 2, envelope_key(2)}, envelope_key(2), test.journal().size() - 1};
+  EXPECT_EQ(test.read(0, ReadListing{ReadListing::By::routing, 231380104}), ReadResult(read));
+  EXPECT_EQ(test.read(1, ReadListing{ReadListing::By::place, 2}), ReadResult(read));
+  EXPECT_EQ(std::get<MembersReport>(test.clerk(ShowMembers{1}).report).members.at(1).listing, read.listing);
+}
+
+TEST_F(MemberCases, APaymentGoesToTheInboxOfTheMemberForWhichItWasSealed) {
+  done(0, payment(3, 1, 10));
+  EXPECT_EQ(row(1).balance, 1010U);
+  EXPECT_EQ(does(0, payment(3, 2, 10)), wrong_member);
+  EXPECT_EQ(does(0, payment(3, 1, 991)), insufficient_funds);
+  EXPECT_EQ(test.last_entry().credit, 0U);
+  EXPECT_EQ(does(0, payment(3, 1, 10, 61)), invalid);
+  EXPECT_TRUE(is_refused(2, payment(2, 1, 10)));
+
+  // The key before the present one is still good, and no earlier one.
+  Listing changed = listing(1);
+  changed.inbox = 4;
+  changed.envelope_key = envelope_key(1, 1);
+  order(ListMember{1, changed});
+  order(ListMember{1, changed});
+  done(0, payment(3, 1, 10));
+  done(1, payment(1, 0, 10));
+  EXPECT_EQ(row(4).balance, 1010U);
+  changed.envelope_key = envelope_key(1, 2);
+  order(ListMember{1, changed});
+  EXPECT_EQ(does(0, payment(3, 1, 10)), wrong_member);
+  EXPECT_EQ(does(1, payment(1, 0, 10)), forbidden);
+}
+
+TEST_F(MemberCases, TheLongestOfferFitsAnEntryThatAnEarlierReleaseRefuses) {
+  MakePayment longest = payment(3, 1, 10, 60);
+  longest.end_to_end_id.assign(35, 'e');
+  for (int letter = 0; letter < 140; ++letter) longest.remittance += "€";
+  longest.envelope.resize(limits::envelope_bytes, 1);
+  const Position offer = done(0, longest);
+  EXPECT_EQ(test.journal()[offer].front(), 131);
+  EXPECT_EQ(test.journal()[done(1, AcceptOffer{offer, 4})].front(), 131);
+  EXPECT_EQ(test.journal()[done(0, MakeTransfer{0, 1, 1})].front(), 130);
+  longest.envelope.push_back(1);
+  EXPECT_EQ(test.call(0, longest).disposition, Disposition::malformed);
+}
+
+TEST_F(MemberCases, OnlyThePayeeEndsAnOfferAndOnlyOnce) {
+  order(ListMember{2, listing(2)});
+  const Position offer = done(0, payment(3, 1, 100, 5));
+  const Position hold = done(0, PlaceHold{{3, 1, 7}, 60});
+  for (const GatewayId party : {0, 1}) {
+    EXPECT_EQ(does(party, CaptureHold{offer, 1}), forbidden);
+    EXPECT_EQ(does(party, VoidHold{offer}), forbidden);
+  }
+  EXPECT_EQ(does(0, AcceptOffer{offer, 0}), forbidden);
+  EXPECT_EQ(does(0, RejectOffer{offer, closed_account}), forbidden);
+  EXPECT_EQ(does(2, AcceptOffer{offer, 2}), no_open_hold);
+  EXPECT_EQ(does(1, AcceptOffer{hold, 4}), forbidden);
+  EXPECT_EQ(does(1, AcceptOffer{offer, 2}), forbidden);
+  EXPECT_EQ(does(1, AcceptOffer{offer, 12}), invalid);
+  set_state(7, frozen);
+  EXPECT_EQ(does(1, AcceptOffer{offer, 7}), credit_blocked);
+  set_state(3, debits_blocked);
+  EXPECT_EQ(does(1, AcceptOffer{offer, 4}), debit_blocked);
+  set_state(3, active);
+  done(4, AcceptOffer{offer, 4});
+  EXPECT_EQ(row(4).balance, 1100U);
+  EXPECT_EQ(does(1, AcceptOffer{offer, 4}), no_open_hold);
+  EXPECT_EQ(does(1, RejectOffer{offer, closed_account}), no_open_hold);
+
+  done(1, RejectOffer{done(0, payment(3, 1, 100, 5)), closed_account});
+  const Position late = done(0, payment(3, 1, 100, 5));
+  test.block(5s);
+  EXPECT_EQ(does(1, AcceptOffer{late, 4}), no_open_hold);
+  EXPECT_EQ(row(3).available(), 893U);
+}
+
+TEST_F(MemberCases, ASilentPayeeLeavesHalfOfAPayersHolds) {
+  order(ListMember{2, listing(2)});
+  order(SetLimits{0, {.max_holds = 4}});
+  const Position first = done(0, payment(3, 1, 1, 60));
+  done(0, payment(3, 1, 1, 60));
+  EXPECT_EQ(does(0, payment(3, 1, 1, 60)), exceeds_quota);
+  done(0, payment(3, 1, 1));
+  done(1, RejectOffer{first, closed_account});
+  done(0, payment(3, 1, 1, 60));
+  done(0, payment(3, 2, 1, 60));
+  done(0, PlaceHold{{3, 2, 1}, 60});
+}
+
+TEST_F(MemberCases, AnInboxOnlyMemberShowsNothingOfItsOtherAccounts) {
+  const Position paid = done(1, MakeTransfer{4, 0, 10});
+  Listing only = listing(1);
+  only.is_inbox_only = true;
+  order(ListMember{1, only});
+  close(7);
+  EXPECT_EQ(does(0, MakeTransfer{0, 4, 1}), credit_blocked);
+  EXPECT_EQ(does(0, MakeTransfer{0, 7, 1}), credit_blocked);
+  EXPECT_EQ(does(0, PlaceHold{{0, 4, 1, {}, {.credit_member = 2}}, 5}), credit_blocked);
+  done(0, MakeTransfer{0, 1, 1});
+  done(1, MakeTransfer{1, 4, 1});
+  done(0, ReturnPayment{0, 4, 10, {}, {paid, 10, test.time(), closed_account}});
+}
+
+TEST_F(MemberCases, ACallBeyondAKeysRightsWritesNothing) {
+  const Position hold = done(1, PlaceHold{{1, 0, 5}, 60});
+  const PublicKey key = TestLedger::public_key(0);
+  order(AdmitGateway{6, 0, key});
+  EXPECT_EQ(admit(6, key, {{false, false, false}}), ok);
+  EXPECT_EQ(std::get<tail::Admission>(test.last_entry().tail).sharers, std::vector<GatewayId>{0});
+  for (const GatewayId number : {0, 6}) {
+    EXPECT_TRUE(is_refused(number, MakeTransfer{0, 1, 1}));
+    EXPECT_TRUE(is_refused(number, CancelKey{}));
+  }
+  EXPECT_TRUE(std::holds_alternative<BalanceReading>(test.read(0, ReadBalance{0})));
+  done(3, MakeTransfer{0, 1, 1});
+
+  // Neither an admission that names no rights nor a new key widens them.
+  EXPECT_EQ(order(AdmitGateway{0, 0, key}), ok);
+  EXPECT_EQ(order(AdmitGateway{0, 0, {9}}), invalid);
+  EXPECT_TRUE(is_refused(0, MakeTransfer{0, 1, 1}));
+
+  admit(0, key, {{.pay = true, .answer = false, .accounts = false}});
+  EXPECT_TRUE(is_refused(0, CaptureHold{hold, 1}));
+  EXPECT_TRUE(is_refused(0, SetAccountState{0, frozen}));
+  done(0, CancelKey{});
+  admit(0, key, {{.pay = false, .answer = true, .accounts = false}});
+  EXPECT_TRUE(is_refused(0, payment(0, 1, 1)));
+  EXPECT_EQ(test.call(0, test.call_of(0, {VoidHold{hold}, OpenOwnAccounts{1}})).disposition,
+            Disposition::not_admitted);
+  done(0, VoidHold{hold});
+}
+
+TEST_F(MemberCases, AKeyPaysAtMostItsLimitInEachWindow) {
+  const Position received = done(1, MakeTransfer{1, 0, 50});
+  const PublicKey key = TestLedger::public_key(0);
+  admit(6, key, {.max_paid = 100});
+  done(0, MakeTransfer{0, 3, 30});
+  done(6, ReturnPayment{0, 1, 20, {}, {received, 50, test.time(), closed_account}});
+  const Position hold = done(0, PlaceHold{{0, 1, 50}, 60});
+  admit(6, key, {.max_paid = 100});
+  EXPECT_EQ(does(6, payment(0, 1, 1)), exceeds_quota);
+  done(3, MakeTransfer{0, 1, 500});
+  done(1, CaptureHold{hold, 10});
+
+  Call both = test.call_of(0, {MakeTransfer{0, 1, 30}, MakeTransfer{0, 1, 11}});
+  both.atomic = true;
+  EXPECT_EQ(test.call(0, both).verdicts, (std::vector{linked_failed, exceeds_quota}));
+  EXPECT_EQ(test.read(0, ReadRights{}), ReadResult(RightsReading{{.max_paid = 100}, Sum{60}}));
+
+  const Position offer = done(0, payment(0, 1, 40, 60));
+  test.clerk(CloseWindow{1});
+  done(0, MakeTransfer{0, 1, 100});
+  done(1, RejectOffer{offer, closed_account});
+  EXPECT_EQ(does(0, MakeTransfer{0, 1, 1}), exceeds_quota);
+}
+
+TEST_F(MemberCases, AFundingThatNamesItsMemberReachesNoOther) {
+  EXPECT_EQ(order(FundMember{1, FundAccount{0, 5}}), invalid);
+  EXPECT_EQ(order(FundMember{1, DefundAccount{0, 5}}), invalid);
+  EXPECT_EQ(order(FundMember{2, FundAccount{2, 5}}), ok);
+  EXPECT_FALSE(test.last_entry().needs_version_3());
+  EXPECT_EQ(order(FundMember{2, DefundAccount{2, 2}}), ok);
+  EXPECT_EQ(row(0).balance, 1000U);
+  EXPECT_EQ(row(2).balance, 1003U);
+}
+
 }  // namespace
 }  // namespace keelhold

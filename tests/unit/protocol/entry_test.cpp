@@ -87,7 +87,7 @@ TEST(Entries, OfBothFormatsAreMeasuredAndHashedSideBySide) {
   const ByteView rest = ByteView(bytes).subspan(JournalEntry::encoded_bytes);
   EXPECT_EQ(entry_length(rest), rest.size());
   for (std::size_t size = 0; size < rest.size(); ++size) EXPECT_FALSE(entry_length(rest.first(size)));
-  for (const u8 format : {u8{7}, u8{128}, u8{131}}) {
+  for (const u8 format : {u8{7}, u8{128}, u8{132}}) {
     Bytes unknown(rest.begin(), rest.end());
     unknown[0] = format;
     EXPECT_FALSE(entry_length(unknown));

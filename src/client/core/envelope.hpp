@@ -1,0 +1,78 @@
+// Customers' names and account numbers, as only the payer's member and the payee's can read them. Entries are
+// never erased, and an intruder in a seat reads them all. docs/auditor/entries.md has the layout.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/runtime.hpp"
+#include "protocol/call.hpp"
+
+namespace keelhold {
+
+// A member's customer. An empty text is an absent one.
+struct Party {
+  static constexpr std::size_t max_account_characters = 34;
+
+  std::string account;  // as that member writes it
+  std::string name;     // see is_name()
+
+  bool operator==(const Party&) const = default;
+};
+
+struct Parties {
+  Party debtor;
+  Party creditor;
+
+  bool operator==(const Parties&) const = default;
+};
+
+// Printable ASCII, with no space at either end. It may be empty.
+bool is_customer_account(std::string_view text);
+// The creditor has an account, and all texts are valid.
+bool are_valid(const Parties& parties);
+// Whether anything can be sealed for it.
+bool is_envelope_key(const PublicKey& key);
+
+// The envelope keys that a gateway holds: its member's present one, and those that it had.
+class EnvelopeKeys {
+ public:
+  using Load = std::function<std::vector<SigningKey>()>;
+
+  // `load` runs when a key is missed, at most once a second, so that a new key needs no restart.
+  EnvelopeKeys(Runtime& runtime, const Digest& ledger, Load load)
+      : runtime_(runtime), ledger_(ledger), load_(std::move(load)) {}
+
+  bool has(const PublicKey& key);
+
+  struct Sealing {
+    MemberId payer = 0;
+    PublicKey payer_key{};
+    PublicKey payee_key{};
+    KeyDigest call{};  // so that two payments between the same customers look unrelated
+  };
+  // The same input gives the same bytes. Empty if a key is missing or useless. The parties must be valid.
+  Envelope seal(const Sealing& sealing, const MakePayment& payment, const Parties& parties);
+  // The envelope is untrusted. It opens only as part of a payment of that payer, from the account, to the
+  // routing number and of the amount for which it was sealed.
+  std::optional<Parties> open(MemberId payer, const MakePayment& payment);
+
+ private:
+  struct Secrets {
+    Digest cipher{};
+    Digest nonces{};
+  };
+
+  // Null unless one of the two is held.
+  const Secrets* secrets_of(const PublicKey& payer_key, const PublicKey& payee_key);
+  void reload();
+
+  Runtime& runtime_;
+  Digest ledger_;
+  Load load_;
+  Time next_load_ = Time::min();
+  std::map<PublicKey, SigningKey> held_;
+  std::map<std::pair<PublicKey, PublicKey>, Secrets> secrets_;  // agreeing on one takes 0.1 ms
+};
+
+}  // namespace keelhold

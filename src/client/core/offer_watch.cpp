@@ -1,0 +1,59 @@
+#include "client/core/offer_watch.hpp"
+
+namespace keelhold {
+namespace {
+
+// A reader that nobody waits for ends after these two.
+constexpr Duration poll_wait = 10s;
+constexpr Duration poll_timeout = 10s;
+
+std::optional<Position> hold_ended_by(const Entry& entry) {
+  if (entry.verdict != Verdict::ok) return std::nullopt;
+  if (const auto* capture = std::get_if<tail::Capture>(&entry.tail)) return capture->hold;
+  if (const auto* voided = std::get_if<tail::Void>(&entry.tail)) return voided->hold;
+  if (const auto* expiry = std::get_if<tail::Expiry>(&entry.tail)) return expiry->hold;
+  return std::nullopt;
+}
+
+}  // namespace
+
+void OfferWatch::await_end(Position offer, Time deadline, OnRead<StatementLine> done) {
+  const SharedWaiter waiter = Waiter<ReadReply<StatementLine>>::make(
+      gateway_.deadlines(), deadline, tl::unexpected(ReadError::unavailable), std::move(done));
+  gateway_.entry_at(offer, deadline, [this, offer, waiter](const ReadReply<PageEntry>& found) {
+    if (!found) return waiter->tell(tl::unexpected(found.error()));
+    read_on(found->view.sequence_of(gateway_.member().value_or(0)), {{offer, waiter}});
+  });
+}
+
+void OfferWatch::read_on(SequenceNumber after, Waiters waiters) {
+  // A reader that is a little behind will see all that this one would.
+  if (const auto later = readers_.upper_bound(after); later != readers_.begin()) {
+    auto& [from, others] = *std::prev(later);
+    if (after - from < PageQuery::max_entries) return others.merge(waiters);
+  }
+  readers_.emplace(after, std::move(waiters));
+  const Time wait_until = runtime_.now() + poll_wait;
+  gateway_.events({after}, PageQuery::max_entries, wait_until, wait_until + poll_timeout,
+                  [this, after](const ReadReply<FeedEvents>& page) { take(after, page); });
+}
+
+void OfferWatch::take(SequenceNumber after, const ReadReply<FeedEvents>& page) {
+  Waiters waiters = std::move(readers_.extract(after).mapped());
+  if (!page && page.error() != ReadError::unavailable) {
+    for (const auto& [offer, waiter] : waiters) waiter->tell(tl::unexpected(page.error()));
+    return;
+  }
+  for (const PageEntry& event : page ? std::span(page->entries) : std::span<const PageEntry>()) {
+    if (event.view.head.type == static_cast<u8>(EntryType::transfer)) continue;
+    const auto entry = decode_view(event.view);
+    const auto ended = entry ? hold_ended_by(*entry) : std::nullopt;
+    if (!ended) continue;
+    const auto [first, last] = waiters.equal_range(*ended);
+    for (auto next = first; next != last; ++next) next->second->tell(StatementLine{event.position, *entry});
+  }
+  std::erase_if(waiters, [](const auto& one) { return !one.second->is_waiting(); });
+  if (!waiters.empty()) read_on(page ? page->next.sequence : after, std::move(waiters));
+}
+
+}  // namespace keelhold

@@ -1,0 +1,142 @@
+// What version 3 adds about members, as the ledger, the audit and the checker each state it.
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "audit/replay.hpp"
+#include "checker/model.hpp"
+#include "cli/detailed_export.hpp"
+#include "ledger/invariants.hpp"
+#include "ledger/ledger_replay.hpp"
+#include "ledger/random_commands.hpp"
+#include "unit/host/scratch.hpp"
+
+namespace keelhold {
+namespace {
+
+using fakes::TestLedger;
+using Journal = std::vector<Entry>;
+
+Journal entries_of(const TestLedger& test) {
+  Journal journal;
+  for (const Bytes& bytes : test.journal()) journal.push_back(decode_entry(bytes).value());
+  return journal;
+}
+
+// Each of these gives how many entries it takes before it objects.
+
+std::size_t taken_by_audit(const Journal& journal) {
+  Replay replay(fakes::LedgerShape().opening);
+  for (std::size_t taken = 0; taken < journal.size(); ++taken) {
+    if (!replay.apply(encode_entry(journal[taken]))) return taken;
+    if (taken % 97 != 0) continue;
+    Bytes saved;
+    replay.save(saved);
+    codec::Reader reader(saved);
+    replay = Replay::restore(reader).value();
+  }
+  return journal.size();
+}
+
+std::size_t taken_by_recovery(const Journal& journal) {
+  LedgerReplay replay(TestLedger().first_state());
+  return std::ranges::find_if(journal, [&](const Entry& entry) { return !replay.add(encode_entry(entry)); }) -
+         journal.begin();
+}
+
+std::size_t taken_by_checker(const Journal& journal) {
+  const Scratch scratch;
+  std::ofstream file(scratch.path / "rows");
+  file << DetailedExport::header;
+  DetailedExport rows({});
+  for (Position position = 0; const Entry& entry : journal) {
+    if (entry.type() == EntryType::recovery) position = entry.amount;
+    file << rows.row(position++, entry, encode_entry(entry));
+  }
+  file.close();
+  checker::JournalReader reader(scratch.path / "rows");
+  const Opening opening = fakes::LedgerShape().opening;
+  checker::Model model({opening.accounts, opening.gateways, opening.institutions, opening.balance});
+  std::size_t taken = 0;
+  try {
+    for (auto entry = reader.next(); entry && model.settle(*entry) == entry->outcome; entry = reader.next())
+      ++taken;
+  } catch (const checker::ImpossibleEntry&) {
+    return taken;
+  }
+  return taken;
+}
+
+TEST(MemberRules, AreTheSameInTheLedgerTheAuditAndTheChecker) {
+  std::set<std::pair<EntryType, Verdict>> seen;
+  for (u64 seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    TestLedger test;
+    test.numbered(RaiseVersion{3});
+    fakes::RandomCommands commands(test, seed);
+    for (int step = 0; step < 1500; ++step) {
+      commands.step();
+      const Time time = test.time();
+      // As a replica that is rebuilt: the indexes over the tables are in no page.
+      if (step % 100 == 0 && seed % 2 == 0) {
+        test.ledger() = fakes::ledger_from(fakes::pages_of(test.ledger())).value();
+        test.run(fakes::BlockStart{time, time, {Digest{1}}});
+      }
+    }
+    const auto checked = check_invariants(test);
+    ASSERT_TRUE(checked) << checked.error().message;
+    const Journal journal = entries_of(test);
+    ASSERT_EQ(taken_by_audit(journal), journal.size());
+    ASSERT_EQ(taken_by_checker(journal), journal.size());
+    for (const Entry& entry : journal) {
+      if (entry.needs_version_3()) seen.emplace(entry.type(), entry.verdict);
+    }
+  }
+  using enum Verdict;
+  for (const Verdict verdict :
+       {ok, invalid, forbidden, wrong_member, exceeds_quota, exceeds_net_debit_cap, credit_blocked})
+    EXPECT_THAT(seen, testing::Contains(std::pair(EntryType::hold, verdict)));
+  for (const Verdict verdict : {ok, invalid, forbidden, no_open_hold, debit_blocked, credit_blocked})
+    EXPECT_THAT(seen, testing::Contains(std::pair(EntryType::capture, verdict)));
+}
+
+TEST(MemberRules, NoStatementOfThemTakesAForgedEntry) {
+  TestLedger test;
+  test.numbered(RaiseVersion{3});
+  for (const MemberId member : {0, 1})
+    test.numbered(ListMember{member, {fakes::routing_of(member), "A", member, {7}}});
+  const Position narrowing =
+      test.numbered(AdmitWithRights{{0, 0, TestLedger::public_key(0)}, no_position, {.max_paid = 20}})
+          .position;
+  const MakePayment sent{3, 20, {}, fakes::routing_of(1), 5, "", "", fakes::envelope_between({7}, {7})};
+  const Position offer = test.call(0, sent).position;
+  const Position acceptance = test.call(1, AcceptOffer{offer, 4}).position;
+
+  const auto expect_taken = [&](Position count, const std::function<void(Journal&)>& forge) {
+    Journal journal = entries_of(test);
+    forge(journal);
+    EXPECT_EQ(taken_by_audit(journal), count);
+    EXPECT_EQ(taken_by_recovery(journal), count);
+    EXPECT_EQ(taken_by_checker(journal), count);
+  };
+  const auto rights_in = [&](Journal& journal) -> KeyRights& {
+    return std::get<tail::Admission>(journal[narrowing].tail).rights.value();
+  };
+  expect_taken(acceptance + 1, [](Journal& /*true*/) {});
+  expect_taken(1, [](Journal& journal) {
+    journal[0].tail = tail::Version{9};
+    journal[0].verdict = Verdict::invalid;
+  });
+  expect_taken(offer, [&](Journal& journal) { rights_in(journal).rights.pay = false; });
+  expect_taken(offer, [&](Journal& journal) { rights_in(journal).max_paid = 19; });
+  expect_taken(offer, [&](Journal& journal) { journal[offer].credit = 4; });
+  expect_taken(acceptance, [&](Journal& journal) { journal[acceptance].amount = 1; });
+  expect_taken(acceptance, [&](Journal& journal) {
+    std::get<tail::Capture>(journal[acceptance].tail).accepted_into.reset();
+    journal[acceptance].credit = 1;
+  });
+}
+
+}  // namespace
+}  // namespace keelhold

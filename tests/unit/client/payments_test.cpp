@@ -1,0 +1,136 @@
+#include "client/core/payments.hpp"
+
+#include "unit/client/gateway_fixture.hpp"
+
+namespace keelhold::fakes {
+namespace {
+
+constexpr std::array<RoutingNumber, 2> routing{121042882, 231380104};
+
+// Members 0 and 1 are listed, and each holds its own envelope keys.
+class RoutedPayments : public OneGateway {
+ protected:
+  void SetUp() override {
+    OneGateway::SetUp();
+    operate(RaiseVersion{3});
+    for (const MemberId member : {0, 1}) give_new_key(member);
+    restart_payments();
+  }
+
+  void give_new_key(MemberId member) {
+    keys[member].push_back(test_key("envelope", ++keys_made_));
+    operate(ListMember{member, {routing[member], "Member", member, keys[member].back().public_key()}});
+    run_for(1s);
+  }
+
+  // As a process that has read nothing yet.
+  void restart_payments() {
+    all_.emplace_back(gateway().runtime, *gateway(), service.cluster().ledger_id(),
+                      [this] { return keys[0]; });
+  }
+  Payments& payments() { return all_.back(); }
+
+  static PaymentOrder order(u32 wait = 0, std::string account = "0012345") {
+    return {{.amount = 5, .routing = routing[1], .wait_seconds = wait},
+            {{"7", "Grace"}, {std::move(account), "Ada"}}};
+  }
+
+  MakePayment sealed(const PaymentOrder& order, u8 call = 0) {
+    std::optional<ReadReply<MakePayment>> reply;
+    gateway()->id();
+    payments().seal(order, {call}, in(10s), [&](auto told) { reply = std::move(told); });
+    return await(reply).value();
+  }
+
+  Position execute(TestGateway& by, const CallOperation& operation, Verdict verdict = Verdict::ok) {
+    std::optional<TransferReply> reply;
+    by.pay({.key = fmt::format("key-{}", ++calls_), .operations = {operation}}, in(10s),
+           [&](auto told) { reply = told.front(); });
+    EXPECT_EQ(await(reply).verdict, verdict);
+    return await(reply).position;
+  }
+
+  EnvelopeKeys keys_of(MemberId member) {
+    return {gateway().runtime, service.cluster().ledger_id(), [this, member] { return keys[member]; }};
+  }
+
+  std::array<std::vector<SigningKey>, 3> keys;
+  TestGateway other{service, trust, 1, true};
+
+ private:
+  std::list<Payments> all_;
+  u64 keys_made_ = 0;
+  int calls_ = 0;
+};
+
+TEST_F(RoutedPayments, AnEnvelopeOpensOnlyForItsTwoMembersAndInItsOwnPayment) {
+  const MakePayment payment = sealed(order());
+  EXPECT_EQ(keys_of(0).open(0, payment), order().parties);
+  EXPECT_EQ(keys_of(1).open(0, payment), order().parties);
+  EXPECT_EQ(keys_of(2).open(0, payment), std::nullopt);
+  EXPECT_EQ(sealed(order()), payment);
+  EXPECT_NE(sealed(order(), 1).envelope.back(), payment.envelope.back());
+
+  EnvelopeKeys payee = keys_of(1);
+  EXPECT_EQ(payee.open(2, payment), std::nullopt) << "another payer has copied it";
+  MakePayment changed = payment;
+  ++changed.amount;
+  EXPECT_EQ(payee.open(0, changed), std::nullopt);
+  for (changed = payment; !changed.envelope.empty(); changed.envelope.pop_back()) {
+    changed.envelope.back() ^= 1;
+    EXPECT_EQ(payee.open(0, changed), std::nullopt);
+  }
+}
+
+TEST_F(RoutedPayments, ARetryIsTheSamePaymentWhateverBecameOfTheKeys) {
+  const MakePayment first = sealed(order());
+  for (const MemberId member : {0, 1}) give_new_key(member);
+  restart_payments();
+  EXPECT_NE(sealed(order()), first);
+  EXPECT_TRUE(payments().is_same(order(), first));
+  EXPECT_FALSE(payments().is_same(order(0, "0012346"), first));
+
+  keys[0].erase(keys[0].begin());
+  restart_payments();
+  EXPECT_TRUE(payments().is_same(order(), first));
+  EXPECT_FALSE(payments().is_same(order(5), first));
+}
+
+TEST_F(RoutedPayments, NothingIsSealedForAKeyThatWasReplacedAMinuteAgo) {
+  sealed(order());
+  give_new_key(1);
+  execute(gateway(), sealed(order()));
+  run_for(MemberDirectory::max_age);
+  give_new_key(1);
+  EXPECT_EQ(payee_key_of(sealed(order()).envelope), keys[1].back().public_key());
+}
+
+TEST_F(RoutedPayments, EachOfferIsToldItsOwnEndFromTheFeed) {
+  std::map<Position, std::optional<EntryType>> ends;
+  const auto watch = [&](Position offer) {
+    gateway()->id();
+    payments().offers().await_end(offer, in(1min),
+                                  [&, offer](const auto& end) { ends[offer] = end.value().entry.type(); });
+  };
+  const Position early = execute(gateway(), sealed(order(60)));
+  execute(other, AcceptOffer{early, 3});
+  const Position rejected = execute(gateway(), sealed(order(60)));
+  const Position accepted = execute(gateway(), sealed(order(60)));
+  const Position expired = execute(gateway(), sealed(order(5)));
+  for (const Position offer : {expired, accepted, rejected}) watch(offer);
+  run_for(1s);
+  // A reader that is further on must not be taken to have seen this one's end.
+  watch(early);
+  execute(gateway(), AcceptOffer{rejected, 2}, Verdict::forbidden);
+  execute(other, RejectOffer{rejected, {'A', 'C', '0', '1'}});
+  execute(other, AcceptOffer{accepted, 3});
+  run_for(5s);
+  pay();
+  run_for(6s);
+  using enum EntryType;
+  EXPECT_EQ(ends, (decltype(ends){
+                      {early, capture}, {rejected, void_hold}, {accepted, capture}, {expired, expiry}}));
+}
+
+}  // namespace
+}  // namespace keelhold::fakes
