@@ -26,6 +26,8 @@ struct Options {
   double seconds = 5;
   std::uint64_t accounts = 0;
   std::uint64_t institutions = 0;
+  std::string routing;
+  std::string wait;
 };
 
 // Enough to make the same request again, and to recognise its answer.
@@ -54,6 +56,14 @@ std::string request_for(const Order& order, const Options& options) {
   for (std::size_t index = 0; index < options.batch; ++index) {
     const std::uint64_t debit = skewed();
     const std::uint64_t credit = skewed() + 1;
+    if (!options.routing.empty()) {
+      body = fmt::format(
+          R"({{"debit":"{0}","amount":"{1}","creditor":{{"routing":"{2}","account":"{3:010}","name":"Customer number {3}"}},)"
+          R"("debtor":{{"account":"{0:010}","name":"Customer number {0}"}},"wait":{4}}})",
+          debit, 1 + random() % 10'000, options.routing, credit,
+          options.wait.empty() ? "null" : '"' + options.wait + '"');
+      continue;
+    }
     fmt::format_to(std::back_inserter(body),
                    R"({}{{"debit":"{}","credit":"{}","amount":"{}","reference":"line {}"}})",
                    index > 0 ? "," : "", debit, credit, 1 + random() % 10'000, index);
@@ -62,8 +72,11 @@ std::string request_for(const Order& order, const Options& options) {
   return fmt::format(
       "POST /v1/{} HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nKeelhold-Gateway: 0\r\n"
       "Idempotency-Key: {:08x}-{:04x}-7{:03x}-8{:03x}-{:012x}\r\nContent-Length: {}\r\n\r\n{}",
-      options.batch > 1 ? "batches" : "transfers", order.date_ms >> 16, order.date_ms & 0xffff,
-      order.seed >> 52, (order.seed >> 48) & 0xf, order.seed & 0xffff'ffff'ffff, body.size(), body);
+      options.batch > 1         ? "batches"
+      : options.routing.empty() ? "transfers"
+                                : "payments",
+      order.date_ms >> 16, order.date_ms & 0xffff, order.seed >> 52, (order.seed >> 48) & 0xf,
+      order.seed & 0xffff'ffff'ffff, body.size(), body);
 }
 
 std::size_t count_settled(std::string_view body) {
@@ -174,6 +187,9 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(2, 65'536));
   app.add_option("--connections", options.connections)->capture_default_str();
   app.add_option("--batch", options.batch, "Transfers in a request")->check(CLI::Range(1, 1000));
+  app.add_option("--routing", options.routing, "Pay that member's customers, in envelopes")
+      ->excludes("--batch");
+  app.add_option("--wait", options.wait, "Make offers, for so many seconds")->needs("--routing");
   app.add_option("--rate", options.rate,
                  "Requests a second, in an open loop (default: as many as are answered)");
   app.add_option("--seconds", options.seconds, "Of payments, and at most as many of retries")
