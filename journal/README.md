@@ -191,6 +191,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [One quota for each member](one-quota.md)
 - [In an overload, gateways share signatures](overload.md)
 - [Paying a file once](pay-file.md)
+- [Payments by routing number, beside a gateway that cannot read them](payments-and-an-old-gateway.md)
 - [A receipt expires](receipts-expire.md)
 - [A door can send a signed read again](replayed-reads.md)
 - [A file that is sent again gets its first answer](resent-files.md)
