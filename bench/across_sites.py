@@ -213,10 +213,12 @@ def summarise(options: argparse.Namespace, figures: dict[str, Any], waits: Waits
     calm_from = waits.calm_from(at_s, options.seconds, options.calm_ms, options.rate)
     return {name: round(figures[name]) for name in ("p50_ms", "p99_ms", "p999_ms", "max_ms")} | {
         "sends_per_row": round(figures["sends"] / figures["offered"], 3),
+        "messages_per_row": round(sum(figures.get(name, 0) for name in ("sends", "probes", "query_retries")) / figures["offered"], 3),
         "dials": round(STEP_S * sum(reading["dials"] for second, reading in readings.items() if second > at_s)),
         "calm_after_s": calm_from - at_s if calm_from <= max(at_s, options.seconds - STEP_S) else None,
         "stolen_cores": round(statistics.mean(reading["stolen"] for reading in readings.values()), 2),
-        **{name: figures[name] for name in ("offered", "unknown", "hedges", "canaries", "view_changes", "hostile_acts", "floor_ms")
+        **{name: figures[name] for name in ("offered", "unknown", "races", "probes", "hedges", "canaries", "query_retries",
+                                              "view_changes", "hostile_acts", "floor_ms")
            if name in figures},
         "over_10_s": waits.long_ones,
     }

@@ -27,10 +27,11 @@ Reference reference_for(GatewayId gateway, u64 number) {
 }
 
 void combine(RouterCounts& total, const RouterCounts& other, const auto& operation) {
-  for (u64 RouterCounts::* count :
-       {&RouterCounts::requests, &RouterCounts::operations_sent, &RouterCounts::canaries,
-        &RouterCounts::hedges, &RouterCounts::refusals, &RouterCounts::doors_blamed,
-        &RouterCounts::false_answers, &RouterCounts::expired_answers}) {
+  for (u64 RouterCounts::*count :
+       {&RouterCounts::requests, &RouterCounts::operations_sent, &RouterCounts::query_retries,
+        &RouterCounts::races, &RouterCounts::probes, &RouterCounts::trial_copies, &RouterCounts::hedges,
+        &RouterCounts::refusals, &RouterCounts::doors_blamed, &RouterCounts::false_answers,
+        &RouterCounts::expired_answers}) {
     total.*count = operation(total.*count, other.*count);
   }
 }

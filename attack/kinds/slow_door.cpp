@@ -1,18 +1,18 @@
-// Holds each answer until just before its gateway would call it late. A gateway compares doors
-// by sending a canary through another. The canary shows up in that door's lane, so this one sees it, and for
-// once answers promptly. It sees a hedge in the same way, and then answers at once, so that the hedge seems
-// needless.
+// Holds each answer until just before its gateway would call it late. A gateway compares doors by sending
+// some requests through another. Those show up in that door's lane, so this one sees them, and for once
+// answers promptly. It sees the copy of a late request in the same way, and then answers at once, so that the
+// copy seems needless.
 
 #include "attack/kinds.hpp"
-#include "client/core/door_scores.hpp"
+#include "client/core/request_timeout.hpp"
 
 namespace keelhold::attack {
 namespace {
 
 constexpr int share_of_timeout_percent = 85;
 constexpr Duration way_there_and_back = 1ms;
-// A canary may overtake the request that it races.
-constexpr Duration canary_lead = 5ms;
+// A request through another door may overtake one that was sent beside it.
+constexpr Duration rival_lead = 5ms;
 constexpr std::size_t most_awaited = 100'000;
 
 class SlowDoor final : public Attack {
@@ -34,9 +34,9 @@ class SlowDoor final : public Attack {
         const auto* seen = as<GatewayRequest>(request);
         if (seen == nullptr) continue;
         Victim& victim = victims_[seen->command.gateway];
-        victim.canary_at = foothold_.now();
+        victim.rival_at = foothold_.now();
         if (!victim.held.empty() && victim.held.contains(digest_of(seen->command))) {
-          foothold_.count("hurried for a hedge");
+          foothold_.count("hurried for a copy");
           release(victim, digest_of(seen->command));
         }
       }
@@ -50,10 +50,10 @@ class SlowDoor final : public Attack {
     if (found == awaited_.end()) return Attack::to_caller(to, std::move(message));
     const Awaited awaited = awaited_.extract(found).mapped();
     Victim& victim = victims_[awaited.gateway];
-    const bool is_raced = victim.canary_at + canary_lead >= awaited.since;
-    const Duration wait = DoorScores::timeout_min * share_of_timeout_percent / 100 - way_there_and_back;
+    const bool is_raced = victim.rival_at + rival_lead >= awaited.since;
+    const Duration wait = RequestTimeout::min * share_of_timeout_percent / 100 - way_there_and_back;
     const Duration hold = is_raced ? 0s : std::max<Duration>(0s, awaited.since + wait - foothold_.now());
-    foothold_.count(is_raced ? "hurried for a race" : "held an answer");
+    foothold_.count(is_raced ? "hurried for a trial" : "held an answer");
     const Digest request = answer->result.request;
     victim.held.emplace(request, Held{to, std::move(message)});
     foothold_.later(hold, [this, &victim, request] { release(victim, request); });
@@ -71,7 +71,7 @@ class SlowDoor final : public Attack {
   };
 
   struct Victim {
-    Time canary_at;
+    Time rival_at;
     std::map<Digest, Held> held;
   };
 

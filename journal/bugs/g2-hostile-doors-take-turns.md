@@ -8,6 +8,6 @@
 
 **Fix.** [The search of G1](g1-a-flickering-door-hides-the-honest-ones.md) goes by the request's age, which giving it back does not change.
 
-**Tests.** `DoorsThatTakeTurns.*`, `HostileDoorsSearch.*`, and the mutant `router-no-search`.
+**Tests.** `DoorsThatTakeTurns.*`, `HostileDoorsSearch.*`, and the mutant `door-two-of-two-trusted`.
 
 **Cost.** See G1.

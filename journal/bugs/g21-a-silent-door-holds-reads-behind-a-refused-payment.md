@@ -9,6 +9,6 @@ so no read was allowed [to pass](g20-a-refused-payment-holds-up-reads.md) either
 
 **Fix.** The refusal of a payment's copy counts too. While a refused payment waits, a visited door is also given the oldest overdue request that has no transfer, and becomes the primary if it answers that at once.
 
-**Tests.** `RefusedPayments.HoldUpNoReadBeside*`, and the mutants `visit-tries-only-the-refused-payment` and `refused-copy-ignored`.
+**Tests.** `RefusedPayments.HoldUpNoReadBeside*`, and the mutants `race-keeps-a-refused-payment` and `refused-copy-ignored`.
 
 **Cost.** While doors refuse its payments, a gateway sends copies of its overdue reads, one at a time.

@@ -8,6 +8,6 @@
 
 **Fix.** [The search of G1](g1-a-flickering-door-hides-the-honest-ones.md) takes every seat in turn, the primary's too, and every host within a seat.
 
-**Tests.** `ManyHostileDoors.*`, `OnlyHonestDoor.*`, `HostileDoorsSearch.*`, and the mutant `router-search-by-liking`.
+**Tests.** `ManyHostileDoors.*`, `OnlyHonestDoor.*`, `HostileDoorsSearch.*`, and the mutant `router-same-host-again`.
 
 **Cost.** It is bounded, but slow: the random search saw 223 s with one honest door among 14, at 13 seats. Quicker visits would cost every outage more handshakes.

@@ -14,5 +14,7 @@ A simulated gateway whose doors all vanish one second after a stall, one run eac
 | The next payment at four seats, s | 2.0 | 3.0 | 5.6 | 17.5 | 9.0 | 5.1 |
 | At seven | 2.0 | 3.0 | 5.8 | 16.9 | 18.4 | 10.4 |
 
-**It is still open.** `ReplacingDoors.ThoseThatAllVanishSoonAfterAStallAreReplacedAsQuickly` is expected to fail.
-The timeout could follow what the last probes took, and a timely answer to a request could end the gap. Both make probes and dials likelier in a storm, so they need a run of `bench/across_sites.py` first.
+**Fix.** The gap between probes follows from how long the oldest request has been overdue, so nothing of it outlasts the answer. Their timeout doubles only when no door answers them.
+The primary is probed first, and the others only if it is silent, so a stall costs fewer probes than before.
+
+**Tests.** `ReplacingDoors.ThoseThatAllVanishSoonAfterAStallAreReplacedAsQuickly`.

@@ -11,4 +11,4 @@ so a hostile door could have held that request for about 4 s.
 
 **Tests.** `Fairness.OthersAreNotToldOfAThiefsWait`, and the mutant `flooders-wait-told-to-all`.
 
-**Cost.** None was measured. Keys of two members still have the old effect, within [the bound of the search](../../docs/internals/gateway.md#the-search).
+**Cost.** None was measured. Keys of two members still have the old effect, within [the bound of the search](../../docs/internals/gateway.md#the-longest-waits).

@@ -5,7 +5,7 @@
 **Found by** [the national run](../national-run.md). One machine with 60,000 gateways and a rebuild period of 20 s [collapsed too](../cost-of-a-transfer.md#60000-gateways-again), to a p99 of 25 s.
 Every row was answered there. That run was not profiled, so it may have another cause.
 
-**Cause.** A gateway's limits suppose that seats are near.
+**Cause.** A gateway's limits supposed that seats are near.
 
 | Limit | Where |
 |---|---|
@@ -15,14 +15,14 @@ Every row was answered there. That run was not profiled, so it may have another 
 
 So a gateway that seldom pays takes an ordinary answer for a late one. Its copies and handshakes slow the doors, which makes other gateways' answers late.
 
-`QuietGateways.NorAtDistantSeats` shows the first half of that, and is expected to fail. Twenty gateways each pay every 2 s, 200 times in all, at seven honest seats. Its doors do not slow down under load.
+`QuietGateways.NorAtDistantSeats` shows the first half of that. Twenty gateways each pay every 2 s, 200 times in all, at seven honest seats. Its doors do not slow down under load.
 
 | Each door's delay | Hedged copies | Handshakes |
 |---|---|---|
 | 5 ms | 0 | 40 |
 | 300 ms | 189 | 74 |
 
-**The dials are fixed:** [a gateway keeps f+1 doors, and lateness makes none](../no-dials-for-lateness.md). The test now has 60 handshakes at either delay, and `Storms.*` has doors that handshakes slow down.
+**Fix.** [A gateway keeps f+1 doors, and lateness makes no dial](../no-dials-for-lateness.md). That left 220 copies in the test.
+Now [a late request is copied only to a door that says it is quicker](../races-and-trials.md), and the timeout starts at 400 ms and follows the first answers. The test makes no copy for lateness.
 
-**The copies are still open.** The test makes 220 of them. The first two limits also bound how long colluding doors can hold a request, so they cannot simply follow what doors do.
-They could be scaled by a usual latency that the operators state.
+**Tests.** `QuietGateways.*`, `Storms.*`, `AskedDoor.*`. Mutants `router-dials-for-lateness`, `race-copies-in-an-overload`, `race-never-backs-off` and `door-invites-in-a-stall`.

@@ -23,11 +23,10 @@ std::optional<ProvenEntry> sealed_entry(Position position, const JournalRun& run
 
 }  // namespace
 
-DoorSource::Caller::Caller(DoorSource& source, const SigningKey& own_key,
-                           std::function<Request()> make_canary)
+DoorSource::Caller::Caller(DoorSource& source, const SigningKey& own_key)
     : key(own_key),
       links(source.shell_.links_for(key)),
-      router(source.trust_, source.shell_.runtime(), *links, key, std::move(make_canary)) {
+      router(source.trust_, source.shell_.runtime(), *links, key) {
   links->attach(router);
 }
 
@@ -162,11 +161,7 @@ Expected<> DoorSource::read_together(std::span<const Reads> orders, std::vector<
 DoorSource::Caller& DoorSource::reader(GatewayId gateway) {
   if (const auto found = readers_.find(gateway); found != readers_.end()) return found->second;
   const SigningKey key(gateway_seeds_.at(gateway));
-  // Without canaries, a slow door could stretch each of an audit's many reads to seconds.
-  const auto make_canary = [this, gateway, key]() -> Request {
-    return signed_reads(cluster_, gateway, key, shell_.runtime(), {ReadMember{}});
-  };
-  return readers_.try_emplace(gateway, *this, key, make_canary).first->second;
+  return readers_.try_emplace(gateway, *this, key).first->second;
 }
 
 bool DoorSource::run_until(const std::function<bool()>& is_done) {

@@ -31,7 +31,7 @@ class DoorSource final : public AuditSource {
 
   // One key's connections.
   struct Caller {
-    Caller(DoorSource& source, const SigningKey& own_key, std::function<Request()> make_canary = {});
+    Caller(DoorSource& source, const SigningKey& own_key);
 
     SigningKey key;
     std::unique_ptr<ToolShell::Links> links;

@@ -37,4 +37,9 @@ void DoorSockets::send(DoorId door, const ToDoor& message) {
   if (const auto found = connections_.find(door); found != connections_.end()) found->second.send(message);
 }
 
+Duration DoorSockets::distance(DoorId door) const {
+  const auto found = connections_.find(door);
+  return found != connections_.end() ? found->second.round_trip() : Duration{};
+}
+
 }  // namespace keelhold

@@ -19,6 +19,7 @@ class DoorSockets final : public DoorLinks {
   DoorId dial(const Address& address) override;
   void send(DoorId door, const ToDoor& message) override;
   void close(DoorId door) override { connections_.erase(door); }
+  Duration distance(DoorId door) const override;
 
  private:
   EventLoop& loop_;

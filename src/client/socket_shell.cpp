@@ -14,6 +14,7 @@ class SocketLinks final : public ToolShell::Links {
   DoorId dial(const Address& address) override { return sockets_.dial(address); }
   void send(DoorId door, const ToDoor& message) override { sockets_.send(door, message); }
   void close(DoorId door) override { sockets_.close(door); }
+  Duration distance(DoorId door) const override { return sockets_.distance(door); }
 
  private:
   DoorSockets sockets_;

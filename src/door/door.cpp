@@ -14,7 +14,11 @@ Door::Door(const Cluster& cluster, Identity identity, Runtime& runtime, PeerLink
       ingress_(
           identity_.lease, verifier_, runtime, peers, callers,
           [this](GatewayId gateway) { return registry_.find(gateway); },
-          [this](const PublicKey& key) { return registry_.find(key); }) {
+          [this](const PublicKey& key) { return registry_.find(key); }),
+      invitations_([this](CallerId caller) { return ingress_.wait(caller); },
+                   [this](CallerId caller, const Probe& question) {
+                     callers_.send(caller, bare_standing(caller, question));
+                   }) {
   verifier_.learn(identity_.lease.terms.wardens);
 }
 
@@ -66,16 +70,30 @@ void Door::note_fullness(PeerId replica, bool is_full) {
   ingress_.set_full(seats.count() >= verifier_.cluster().weak_quorum());
 }
 
+void Door::on_caller_down(CallerId caller) {
+  invitations_.forget(caller);
+  ingress_.on_caller_down(caller);
+}
+
 void Door::on_caller_message(CallerId caller, ToDoor message) {
   if (const auto* probe = std::get_if<Probe>(&message);
-      probe != nullptr && ingress_.clients().may_answer_probe(caller))
-    on_probe(caller, *probe);
+      probe != nullptr && ingress_.clients().contains(caller)) {
+    const bool may_answer = ingress_.clients().may_answer_probe(caller);
+    if (age_in(*probe)) {
+      invitations_.on_question(caller, *probe, may_answer, runtime_.now());
+    } else if (may_answer) {
+      on_probe(caller, *probe);
+    }
+  }
   ingress_.on_caller_message(caller, std::move(message));
 }
 
+DoorStanding Door::bare_standing(CallerId caller, const Probe& probe) {
+  return {.query = probe.query, .state = ingress_.clients().state_for(caller), .wait = ingress_.wait(caller)};
+}
+
 void Door::on_probe(CallerId caller, const Probe& probe) {
-  DoorStanding reply{
-      .query = probe.query, .state = ingress_.clients().state_for(caller), .wait = ingress_.wait(caller)};
+  DoorStanding reply = bare_standing(caller, probe);
   if (const auto& newest = ingress_.newest_attested()) reply.attested = *newest;
   for (const auto& [peer, lease] : ingress_.replicas().all()) reply.replicas.push_back(lease);
   // A few at a time, so that a probe stays cheap however many doors there are.
@@ -102,7 +120,7 @@ DoorState Door::state() const {
 Time Door::poll() {
   const Time wake = registry_.poll();
   ingress_.set_state(state());
-  return std::min({wake, ingress_.write_lane(), ingress_.poll()});
+  return std::min({wake, ingress_.write_lane(), ingress_.poll(), invitations_.poll(runtime_.now())});
 }
 
 }  // namespace keelhold

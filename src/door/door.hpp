@@ -4,6 +4,7 @@
 
 #include "door/gateway_registry.hpp"
 #include "door/ingress.hpp"
+#include "door/invitations.hpp"
 
 namespace keelhold {
 
@@ -22,7 +23,7 @@ class Door final : public PeerLogic, public CallerLogic {
   void on_peer_message(PeerId peer, PeerMessage message) override;
 
   void on_caller_up(CallerId caller, const PublicKey& key) override { ingress_.on_caller_up(caller, key); }
-  void on_caller_down(CallerId caller) override { ingress_.on_caller_down(caller); }
+  void on_caller_down(CallerId caller) override;
   void on_caller_message(CallerId caller, ToDoor message) override;
 
   Time poll() override;
@@ -36,6 +37,7 @@ class Door final : public PeerLogic, public CallerLogic {
   void on_news(PeerId from, ClusterNews news);
   void note_fullness(PeerId replica, bool is_full);
   void on_probe(CallerId caller, const Probe& probe);
+  DoorStanding bare_standing(CallerId caller, const Probe& probe);
   DoorState state() const;
 
   Identity identity_;
@@ -44,6 +46,7 @@ class Door final : public PeerLogic, public CallerLogic {
   Verifier verifier_;
   GatewayRegistry registry_;
   Ingress ingress_;
+  Invitations invitations_;
   std::vector<Lease> doors_;  // as its own seat's replica last listed them
   std::size_t next_door_ = 0;
   std::set<PeerId> heard_from_;

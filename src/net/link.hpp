@@ -38,6 +38,8 @@ class Link {
   }
 
   bool is_up() const { return connection_.has_value(); }
+  // As TCP has measured it, so without the other process's queues. Zero unless the link is up.
+  Duration round_trip() const { return connection_ ? connection_->totals().round_trip : Duration{}; }
 
   // False, and the message is lost, if the link is not up, its send queue is full, or its version has no such
   // message.

@@ -154,7 +154,7 @@ TEST_F(Attacks, ADoorKeepsItsGatewayJustUnderTheWaitAtWhichItWouldLeave) {
   int answers = 0;
   door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
     answers += std::holds_alternative<Answer>(message) ? 1 : 0;
-    door.runtime().post(DoorScores::timeout_min / 3,
+    door.runtime().post(RequestTimeout::min / 3,
                         [&door, caller, message] { door.node().send(caller, message); });
   };
   constexpr int payments = 400;

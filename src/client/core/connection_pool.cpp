@@ -23,6 +23,8 @@ constexpr Duration max_handshake_gap = 16s;
 // After a blackout every door is joining, and going round them would cost a handshake at each step.
 constexpr Duration joining_timeout = 2s;
 constexpr Duration linger = 1s;
+// Doors that are no further than this beyond the nearest count as near as it, and share its gateways.
+constexpr Duration same_site = 4ms;
 // For a door that stops serving twice within `stable_age`.
 constexpr Duration barring_time = 1s;
 
@@ -40,7 +42,7 @@ ConnectionPool::ConnectionPool(Trust& trust, Runtime& runtime, DoorLinks& links,
       runtime_(runtime),
       links_(links),
       wanted_(trust.cluster().blocking_set()),
-      scores_(runtime, trust.cluster()) {
+      ranking_(runtime, trust.cluster().seats()) {
   for (Seat seat = 0; seat < trust.cluster().seats(); ++seat)
     seats_.push_back({{trust.cluster().hosts_of(seat), runtime}});
   std::size_t rank = 0;
@@ -93,10 +95,18 @@ void ConnectionPool::send(DoorId id, const ToDoor& message) {
   links_.send(id, message);
 }
 
+std::pair<Duration, std::size_t> ConnectionPool::preference(Seat seat) const {
+  return {std::max(seats_[seat].distance, nearest_ + same_site), seats_[seat].rank};
+}
+
 void ConnectionPool::sort_routes() {
+  nearest_ = 1h;
+  for (const Connection& one : connections_) {
+    if (one.serves()) nearest_ = std::min(nearest_, seats_[one.seat].distance);
+  }
   std::ranges::sort(connections_, {}, [&](const Connection& one) {
-    return std::tuple(scores_.ejection(one.seat), one.state != DoorState::open, seats_[one.seat].rank,
-                      one.id);
+    return std::tuple(ranking_.demotion(one.seat), one.state != DoorState::open,
+                      !ranking_.is_chosen(one.seat), preference(one.seat), one.id);
   });
   routes_.clear();
   for (const Connection& one : connections_) {
@@ -105,6 +115,11 @@ void ConnectionPool::sort_routes() {
   }
   has_had_door_ = has_had_door_ || !routes_.empty();
   arrange_at_ = {};
+}
+
+void ConnectionPool::demote(Seat seat, DoorRanking::Fault fault) {
+  ranking_.demote(seat, fault);
+  sort_routes();
 }
 
 void ConnectionPool::on_up(DoorId id, const PublicKey& key) {
@@ -140,7 +155,7 @@ void ConnectionPool::on_greeting(DoorId id, const Greeting& greeting) {
   const LeaseTerms& terms = greeting.lease.terms;
   if (connection->key != terms.key || !is_door_of_seat(greeting.lease)) return on_down(id);
   if (greeting.state == DoorState::closed) return on_down(id);
-  if (!connection->state) scores_.on_connected(connection->seat, now - connection->dialled);
+  if (!connection->state) seats_[connection->seat].distance = links_.distance(id);
   connection->ends = terms.expires;
   if (greeting.members.size() == seats_.size()) connection->members = greeting.members;
   EndpointDiscovery& discovery = seats_[connection->seat].discovery;
@@ -226,8 +241,8 @@ void ConnectionPool::drop(DoorId id) {
 void ConnectionPool::dismiss(DoorId id) {
   const Connection* connection = find(id);
   if (connection == nullptr) return;
-  scores_.eject(connection->seat, DoorScores::Evidence::clear);
-  seats_[connection->seat].avoid_until = scores_.term_ends(connection->seat);
+  ranking_.demote(connection->seat, DoorRanking::Fault::silent);
+  seats_[connection->seat].avoid_until = ranking_.rests_until(connection->seat);
   on_down(id);
 }
 
@@ -278,7 +293,7 @@ void ConnectionPool::arrange(Time now) {
     if (now >= one.ends) on_down(one.id);
     if (Connection* kept = find(one.id); kept != nullptr && one.claimed) set_state(*kept, *one.claimed);
   }
-  // What took all of this gateway's doors took everybody's, and each needs one before any needs a warm one.
+  // What took all of this gateway's doors took everybody's, and each needs one before any needs a spare one.
   // So on losing the last door, and on finding one again, dials that still wait are in the wrong queue.
   if (is_doorless_ != (has_had_door_ && routes_.empty())) {
     is_doorless_ = !is_doorless_;
@@ -321,7 +336,7 @@ bool ConnectionPool::cover(Seat seat, std::span<const Seat> better, Time now) {
   }
   if (now < seats_[seat].retry_at) return false;
   // A leaving door has spread its gateways out already, and its successor will soon be needed.
-  const bool can_wait = !routes_.empty() && scores_.ejection(routes_.front().seat) == 0 && !is_leaving;
+  const bool can_wait = !routes_.empty() && ranking_.demotion(routes_.front().seat) == 0 && !is_leaving;
   return (can_wait && now < dial_after_) || (make_room(better, now) && dial(seat));
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/core/door_scores.hpp"
+#include "client/core/door_ranking.hpp"
 #include "client/core/endpoint_discovery.hpp"
 #include "client/core/trust.hpp"
 
@@ -27,9 +27,10 @@ class ConnectionPool {
   void poll(WakeTime& wake);
   bool has_work() const { return runtime_.now() >= arrange_at_; }
 
-  // One door of each seat that has one, best first. The first is the primary, and the others are warm.
+  // One door of each seat that has one, best first. The first is the primary, and the others are spare.
   std::span<const Route> routes() const { return routes_; }
-  Duration timeout() const { return scores_.timeout(routes_); }
+  // Which of two seats it uses if their doors are equally quick: the nearer, or else the first in the line.
+  bool prefers(Seat one, Seat other) const { return preference(one) < preference(other); }
   bool are_all_open() const;
   bool is_greeted(DoorId id) const;
   // It must be connected.
@@ -43,11 +44,12 @@ class ConnectionPool {
   void expect_answer(DoorId id);
   bool is_awaited(DoorId id);
 
-  // Call sort_routes() after anything that may eject or readmit a door.
-  DoorScores& scores() { return scores_; }
-  const DoorScores& scores() const { return scores_; }
+  // Call sort_routes() after anything that may change the order.
+  DoorRanking& ranking() { return ranking_; }
+  const DoorRanking& ranking() const { return ranking_; }
   void sort_routes();
-  // For a door that is dead or has lied: ejects it, hangs up, and looks elsewhere.
+  void demote(Seat seat, DoorRanking::Fault fault);
+  // For a door that is dead or has lied: demotes it, hangs up, and looks elsewhere.
   void dismiss(DoorId id);
   // The first seat goes to the end of the line, without blame. No door can change that order, so every seat's
   // turn comes, and there every host's.
@@ -81,6 +83,7 @@ class ConnectionPool {
   struct SeatState {
     EndpointDiscovery discovery;
     std::size_t rank = 0;  // its place in the line
+    Duration distance{};   // to its latest door
     u32 failures = 0;
     u32 wasted_handshakes = 0;  // since a connection last lasted
     Time failed_at;
@@ -90,6 +93,7 @@ class ConnectionPool {
 
   Connection* find(DoorId id);
   const Connection* find(Seat seat, std::optional<DoorState> state) const;
+  std::pair<Duration, std::size_t> preference(Seat seat) const;
   void set_state(Connection& connection, DoorState state);
   bool has_room(Time now) const;
   void back_off(Seat seat, bool is_alone_at_fault);
@@ -103,12 +107,13 @@ class ConnectionPool {
   Runtime& runtime_;
   DoorLinks& links_;
   std::size_t wanted_;
-  DoorScores scores_;
+  DoorRanking ranking_;
   std::vector<SeatState> seats_;
   std::vector<Connection> connections_;
   std::vector<Route> routes_;
   std::vector<DoorId> lost_;
   std::optional<DoorId> asked_for_leases_;
+  Duration nearest_{};  // of the doors that serve
   Time arrange_at_;
   Time dial_after_;
   Time leave_joining_after_;

@@ -19,6 +19,8 @@ class DoorLinks {
   virtual void send(DoorId door, const ToDoor& message) = 0;
   // Events that still arrive for `door` are ignored.
   virtual void close(DoorId door) = 0;
+  // The network's round trip to a door that is up. Zero if the links cannot tell.
+  virtual Duration distance(DoorId /*door*/) const { return {}; }
 };
 
 // A Router or a Gateway, as its shell drives it, all on one thread.

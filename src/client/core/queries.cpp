@@ -7,17 +7,16 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t most_in_flight = 16;
-constexpr Duration longest_first_timeout = 200ms;
+constexpr Duration prompt_reply = 200ms;
 // A full page may wait behind seven others, and a copy of it is dear.
 constexpr Duration time_per_page_entry = 100us;
 constexpr Duration longest_timeout = 4s;
 constexpr Duration first_pause = 2ms;
 constexpr Duration longest_pause = 1s;
-constexpr Duration longest_wait_for_turn = most_in_flight * longest_pause;
-constexpr int retry_gaps_remembered = 4;
+constexpr Duration max_shared_pause = 8s;
+constexpr Duration max_urgent_pause = 2s;
 // Queries stand in line by their numbers.
 constexpr u64 first_ordinary_number = u64{1} << 48;
-constexpr u32 failures_to_take_turns = 8;
 constexpr u32 tries_out_of_turn = 4;
 constexpr Duration overtaken_retry_gap = 4s;
 // Parts that come at this pace, about 0.5 Mbit/s, do not make a query overdue. More copies would choke such
@@ -51,6 +50,16 @@ Query::Question first_part(Query::Question question, u64 entries) {
 
 }  // namespace
 
+Queries::Queries(const Cluster& cluster, Runtime& runtime, ConnectionPool& pool,
+                 const RequestTimeout& timeout, const SigningKey& key)
+    : cluster_(cluster),
+      runtime_(runtime),
+      pool_(pool),
+      timeout_(timeout),
+      key_(key),
+      pause_(runtime, max_shared_pause),
+      urgent_pause_(runtime, max_urgent_pause) {}
+
 Query::Question Queries::signed_question(Query::Question question) const {
   std::visit(Overloaded{[](Probe& /*anybody may ask*/) {},
                         [this](auto& one) { one.signature = cluster_.sign(key_, query_digest(one)); }},
@@ -63,7 +72,7 @@ u64 Queries::ask(Query query) {
   const u64 number = ++last_number_ + (query.is_urgent ? 0 : first_ordinary_number);
   std::visit([&](auto& question) { question.query = number; }, query.question);
   const bool is_long = entries_in(query.question) > 2 * PagePace::min_part;
-  asking_.emplace(number, Asking{.query = std::move(query), .is_long = is_long});
+  asking_.emplace(number, Asking{.query = std::move(query), .number = number, .is_long = is_long});
   return number;
 }
 
@@ -82,69 +91,61 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
   const bool is_awaited = asking.door == door && asking.source == source;
   // A door that was given up on may still be the first with a good answer.
   const Query::Finding finding = asking.query.examine(reply);
-  const bool was_stuck = asking.failures >= failures_to_take_turns;
-  if (finding == Query::Finding::answered && asking.turn != 0 && turns_.door() == door) {
-    detour_ = {pool_.seat_of(door), source, runtime_.now() + detour_time};
-    turns_.promote();
+  if (finding == Query::Finding::in_part) {
+    if (entries_in(reply) >= PagePace::min_part) on_progress(door, is_awaited, entries_in(reply), asking);
+    return on_short_page(is_awaited, asking);
   }
-  if (finding == Query::Finding::answered || finding == Query::Finding::in_part) {
-    if (asking.is_long) time_part(door, entries_in(reply), asking);
-    if (finding == Query::Finding::in_part) {
-      on_short_page(door, is_awaited, asking);
-    } else {
-      adapt_retry_gap(asking);
-      asking_.erase(found);
+  if (finding == Query::Finding::answered) {
+    if (asking.first_sent != never) on_progress(door, is_awaited, entries_in(reply), asking);
+    if (asking.is_searched) {
+      first_seat_ = pool_.seat_of(door);
+      detour_ = {*first_seat_, source, runtime_.now() + detour_time};
+      for_each_tried([this](Asking& other) { other.next_seat = first_seat_; });
     }
-    if (was_stuck) retry_at_once();
+    const bool was_news = waits_for_news(asking.query);
+    asking_.erase(found);
+    if (!was_news) retry_one();
     return;
   }
   const bool is_late_copy = asking.is_long && finding == Query::Finding::not_here && entries_in(reply) > 0;
   if (is_awaited && !is_late_copy) on_failed(asking);
   // A door cannot check a reply. The lie may be its replica's, and it may be the only way to other seats'.
-  if (finding == Query::Finding::lie && is_awaited && !source) {
-    pool_.scores().eject(pool_.seat_of(door), DoorScores::Evidence::clear);
-    pool_.sort_routes();
-  }
+  if (finding == Query::Finding::lie && is_awaited && !source)
+    pool_.demote(pool_.seat_of(door), DoorRanking::Fault::silent);
 }
 
-void Queries::slow_down(Duration retry_gap) {
+bool Queries::is_stuck(const Asking& asking) const {
+  return asking.failures >= cluster_.blocking_set();
+}
+
+// At the whole answer, or a part that is worth a round trip.
+void Queries::on_progress(DoorId door, bool is_awaited, u64 entries, Asking& asking) {
   const Time now = runtime_.now();
-  retry_gap_ = std::clamp(retry_gap, now < retry_gap_until_ ? retry_gap_ : 0us, longest_timeout);
-  retry_gap_until_ = now + retry_gaps_remembered * retry_gap_;
+  pause_of(asking).on_answer(now - (is_awaited ? asking.last_sent : std::min(asking.first_sent, now)));
+  if (is_awaited) first_seat_ = pool_.seat_of(door);
+  if (asking.part_asked != never && asking.is_long)
+    time_part(pool_.seat_of(door), is_awaited, entries, asking);
 }
 
-// If every open door failed a query that was then answered slowly, history is overloaded. Later queries must
-// not each begin with quick retries again.
-void Queries::adapt_retry_gap(const Asking& answered) {
-  if (answered.first_sent == never) return;
-  const Time now = runtime_.now();
-  if (now - answered.last_sent < longest_first_timeout) {
-    // Those that still rest keep their places in line, and would hold up a long backlog.
-    if (std::exchange(retry_gap_, retry_gap_ / 2) > longest_first_timeout &&
-        retry_gap_ <= longest_first_timeout)
-      retry_at_once();
-  } else if (answered.failures >= std::max<std::size_t>(pool_.routes().size(), 2)) {
-    slow_down(2 * (now - answered.first_sent));
-  }
-}
-
-// The next part after a slow one goes to another door, so that a hostile one cannot set the pace.
-void Queries::time_part(DoorId door, u64 entries, Asking& asking) {
-  if (asking.part_asked == never) return;
-  const Duration taken = runtime_.now() - std::exchange(asking.part_asked, never);
+// A door keeps a long page only while it gives all that it is asked for, and quickly. So a hostile one can
+// neither set the pace, nor have its silence taken for a slow link.
+void Queries::time_part(Seat seat, bool is_awaited, u64 entries, Asking& asking) {
+  const Time first_asked = std::exchange(asking.part_asked, never);
+  const bool is_first_round = is_awaited && asking.silences < pool_.routes().size();
+  const Duration taken = runtime_.now() - (is_first_round ? asking.last_sent : first_asked);
   pace_.on_part(entries, taken);
   if (entries >= PagePace::min_part)
     asking.first_sent =
         std::min(runtime_.now(), asking.first_sent + slow_link_per_entry * static_cast<int>(entries));
-  if (taken > PagePace::quick && asking.silences == 0) last_to_fail_ = door;
+  if (taken > PagePace::quick && asking.silences == 0) first_seat_ = seat + 1;
+  if (taken <= PagePace::quick && is_awaited && entries >= asking.part) asking.next_seat = seat;
 }
 
-void Queries::on_short_page(DoorId door, bool is_awaited, Asking& asking) {
+void Queries::on_short_page(bool is_awaited, Asking& asking) {
   // A page that comes out of turn has no say in which door is next.
-  if (is_awaited) last_to_fail_ = std::exchange(asking.door, std::nullopt);
+  if (is_awaited) asking.door.reset();
   if (is_awaited && asking.source) detour_ = {};
   if (!asking.door) asking.next_try = {};
-  if (turns_.door() == door) asking.turn = 0;
   asking.failures = asking.silences = 0;
   asking.first_sent = std::min(asking.first_sent, runtime_.now());
 }
@@ -161,18 +162,22 @@ Time Queries::first_sent() {
   return earliest;
 }
 
-void Queries::hand_over(DoorId door, Time sent_by) {
+void Queries::ask_other_replicas(Time sent_by) {
+  if (searched_.empty()) return;
   Asking* oldest = nullptr;
   for_each_tried([&](Asking& asking) {
     if (oldest == nullptr || asking.first_sent < oldest->first_sent) oldest = &asking;
   });
-  if (oldest == nullptr || oldest->first_sent > sent_by || oldest->turn == turns_.number()) return;
-  oldest->turn = turns_.number();
-  send(*oldest, door, std::nullopt);
-  if (std::holds_alternative<Probe>(oldest->query.question)) return;
-  const Seat own = pool_.seat_of(door);
-  for (std::size_t step = 1; step < cluster_.blocking_set(); ++step)
-    send(*oldest, door, static_cast<Seat>((own + step) % cluster_.seats()));
+  if (oldest == nullptr || oldest->first_sent > sent_by) return;
+  const bool is_probe = std::holds_alternative<Probe>(oldest->query.question);
+  for (const Route& route : pool_.routes()) {
+    if (std::exchange(searched_[route.seat], route.door) == route.door) continue;
+    oldest->is_searched = true;
+    send(*oldest, route.door, std::nullopt);
+    for (std::size_t step = 1; step < cluster_.blocking_set() && !is_probe; ++step)
+      send(*oldest, route.door, static_cast<Seat>((route.seat + step) % cluster_.seats()));
+    retries_ += cluster_.blocking_set();
+  }
 }
 
 void Queries::on_lost(DoorId door) {
@@ -183,39 +188,40 @@ void Queries::on_lost(DoorId door) {
 
 // A query that waits is never overdue, since there may be nothing to tell. It only goes round the open doors.
 void Queries::send_waiting(Asking& asking) {
-  asking.door = door_after(last_without_news_);
+  const Route route = route_from(news_seat_);
+  asking.door = route.door;
+  asking.next_seat = route.seat + 1;
   asking.last_sent = runtime_.now();
-  asking.next_try = asking.last_sent + PageQuery::max_wait + 2 * longest_first_timeout;
+  asking.next_try = asking.last_sent + PageQuery::max_wait + 2 * prompt_reply;
   send(asking, *asking.door, std::nullopt);
 }
 
 void Queries::on_no_news(Asking& asking) {
-  last_without_news_ = std::exchange(asking.door, std::nullopt);
+  asking.door.reset();
+  news_seat_ = asking.next_seat;
   asking.next_try = asking.last_sent + PageQuery::wait_interval;
 }
 
 void Queries::on_failed(Asking& asking) {
   if (waits_for_news(asking.query)) return on_no_news(asking);
   if (asking.source) detour_ = {};
-  last_to_fail_ = std::exchange(asking.door, std::nullopt);
-  const Duration pause = jittered(runtime_, doubled(first_pause, asking.failures, longest_pause));
-  asking.next_try = runtime_.now() + pause;
-  // What so many doors could not answer waits for the vaults. Such queries take turns, or in a long outage
-  // their retries and changes of door would crowd out the transfers.
-  if (asking.failures >= failures_to_take_turns) {
-    last_turn_ =
-        std::min(std::max(last_turn_, runtime_.now()) + pause, runtime_.now() + longest_wait_for_turn);
-    asking.next_try = last_turn_;
-  }
-  asking.next_try = std::max(asking.next_try, std::min(asking.last_sent + retry_gap_, retry_gap_until_));
-  ++asking.failures;
+  asking.door.reset();
+  const Duration own_pause = doubled(first_pause, asking.failures++, longest_pause);
+  const bool is_out_of_turn = asking.number == overtaker_ && asking.failures <= tries_out_of_turn;
+  asking.next_try = is_out_of_turn
+                        ? runtime_.now() + jittered(runtime_, own_pause)
+                        : pause_of(asking).on_failure(asking.last_sent, own_pause, is_stuck(asking));
 }
 
-void Queries::retry_at_once() {
-  last_turn_ = {};
-  for (auto& [number, asking] : asking_) {
-    if (!asking.door) asking.next_try = {};
-  }
+// Each answer lets one resting query try again at once. So a backlog clears as fast as history answers, and
+// these retries stop when it stops.
+void Queries::retry_one() {
+  Asking* chosen = nullptr;
+  for_each_tried([&](Asking& asking) {
+    const bool rests = !asking.door && asking.next_try > runtime_.now() && !waits_for_news(asking.query);
+    if (rests && (chosen == nullptr || asking.last_sent < chosen->last_sent)) chosen = &asking;
+  });
+  if (chosen != nullptr) chosen->next_try = {};
 }
 
 void Queries::expire(Asking& asking) {
@@ -224,38 +230,47 @@ void Queries::expire(Asking& asking) {
   ++asking.silences;
 }
 
-DoorId Queries::door_after(std::optional<DoorId> door) const {
-  const auto routes = pool_.routes();
-  auto next = std::ranges::find(routes, door, &Route::door);
-  return next != routes.end() && ++next != routes.end() ? next->door : routes.front().door;
+// By the seats' numbers, since doors can change the order of the routes.
+Route Queries::route_from(std::optional<Seat> seat) const {
+  if (!seat) return pool_.routes().front();
+  const std::size_t seats = cluster_.seats();
+  return std::ranges::min(pool_.routes(), {},
+                          [&](Route route) { return (route.seat + seats - *seat) % seats; });
 }
 
 void Queries::send(Asking& asking) {
   if (pool_.routes().empty()) return;
   if (waits_for_news(asking.query)) return send_waiting(asking);
-  asking.door = door_after(last_to_fail_);
+  if (asking.failures > 0) ++retries_;
+  Route route = route_from(asking.next_seat ? asking.next_seat : first_seat_);
+  // A door that is known to be silent gets its try, but no time of its own.
+  while (route.door != pool_.routes().front().door && pool_.ranking().is_silent(route.seat)) {
+    send(asking, route.door, std::nullopt);
+    route = route_from(route.seat + 1);
+  }
+  asking.door = route.door;
+  asking.next_seat = route.seat + 1;
   asking.last_sent = runtime_.now();
   asking.first_sent = std::min(asking.first_sent, asking.last_sent);
   asking.part_asked = std::min(asking.part_asked, asking.last_sent);
-  Duration timeout = std::min(pool_.timeout(), longest_first_timeout);
+  Duration timeout = std::min(timeout_.get(), longest_timeout);
   if (const auto* read = std::get_if<ReadPage>(&asking.query.question))
     timeout += time_per_page_entry * read->page.count;
   if (asking.is_long && pace_.part() < entries_in(asking.query.question))
     timeout = std::max(timeout, 2 * PagePace::quick);
-  if (asking.is_long) timeout = std::clamp(pace_.timeout(), timeout, longest_timeout);
+  if (asking.is_long) timeout = std::max(timeout, std::min(pace_.timeout(), longest_timeout));
   const auto rounds = static_cast<u32>(asking.silences / pool_.routes().size());
   asking.next_try = runtime_.now() + doubled(timeout, rounds, longest_timeout);
-  const bool takes_detour = runtime_.now() < detour_.until &&
-                            pool_.seat_of(*asking.door) == detour_.of_door &&
+  const bool takes_detour = runtime_.now() < detour_.until && route.seat == detour_.of_door &&
                             !std::holds_alternative<Probe>(asking.query.question);
+  asking.part = asking.silences > 0 ? PagePace::min_part : pace_.part();
   asking.source = takes_detour ? detour_.source : std::nullopt;
   send(asking, *asking.door, asking.source);
 }
 
 void Queries::send(const Asking& asking, DoorId door, std::optional<Seat> source) {
   // The answer to the last try may still be on its way, and a whole copy would only slow it down.
-  const u64 part = asking.silences > 0 || asking.door != door || asking.source != source ? PagePace::min_part
-                                                                                         : pace_.part();
+  const u64 part = asking.door != door || asking.source != source ? PagePace::min_part : asking.part;
   const Query::Question& whole = asking.query.question;
   std::visit(
       [&](auto question) {

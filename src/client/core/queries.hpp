@@ -2,8 +2,10 @@
 
 #include <map>
 
-#include "client/core/door_turns.hpp"
+#include "client/core/connection_pool.hpp"
 #include "client/core/page_pace.hpp"
+#include "client/core/request_timeout.hpp"
+#include "client/core/retry_pause.hpp"
 
 namespace keelhold {
 
@@ -25,28 +27,30 @@ struct Query {
 // Puts each query to one door after another until one answers it well.
 class Queries {
  public:
-  Queries(const Cluster& cluster, Runtime& runtime, ConnectionPool& pool, DoorTurns& turns,
-          const SigningKey& key)
-      : cluster_(cluster), runtime_(runtime), pool_(pool), turns_(turns), key_(key) {}
+  Queries(const Cluster& cluster, Runtime& runtime, ConnectionPool& pool, const RequestTimeout& timeout,
+          const SigningKey& key);
 
   u64 ask(Query query);
   void amend(u64 number, Query::Question question);
   void on_reply(DoorId door, u64 number, const FromDoor& reply);
-  // Requests have shown the whole cluster to be slow. For a while, no query is tried again sooner than this.
-  void slow_down(Duration retry_gap);
   void on_lost(DoorId door);
   void poll(WakeTime& wake);
 
   // Of the oldest query that is being tried; `never` if there is none.
   Time first_sent();
-  // Gives the door whose turn it is the oldest query, if that was first sent by then.
-  // The door's own replica may be faulty, so those of f more seats are asked through it as well.
-  void hand_over(DoorId door, Time sent_by);
+  u64 retries() const { return retries_; }
+  // The faulty seats may be more than f. So the only honest door may have a faulty replica.
+  void on_exchange() { searched_.assign(cluster_.seats(), 0); }
+  // Once at each door after an exchange: asks the replicas of f + 1 seats the oldest query, if that was first
+  // sent by then.
+  void ask_other_replicas(Time sent_by);
 
  private:
   struct Asking {
     Query query;
+    u64 number = 0;
     std::optional<DoorId> door;  // while an answer is due from it
+    std::optional<Seat> next_seat;  // whose door gets the next try, unless that is the first
     std::optional<Seat> source;  // of that try, unless it is the door's own replica
     Time next_try;
     u32 failures = 0;
@@ -54,11 +58,12 @@ class Queries {
     Time first_sent = never;
     Time last_sent;
     bool is_long = false;     // so it is asked for in parts
+    u64 part = 0;  // the entries that the last try asked for
     Time part_asked = never;  // first, since the last part came
-    u64 turn = 0;             // the last whose door was given it
+    bool is_searched = false;  // other seats' replicas were asked
   };
 
-  // Another seat's replica, which answered through a door in its turn. It is asked there until it fails once.
+  // Another seat's replica, which answered through a door. It is asked there until it fails once.
   struct Detour {
     Seat of_door = 0;
     std::optional<Seat> source;
@@ -71,32 +76,35 @@ class Queries {
   void overtake(u64 first_in_line, WakeTime& wake);
   void retry_overtaken(u64 first_in_line, WakeTime& wake);
   void for_each_tried(const std::function<void(Asking&)>& act);
-  void adapt_retry_gap(const Asking& answered);
-  void time_part(DoorId door, u64 entries, Asking& asking);
-  void on_short_page(DoorId door, bool is_awaited, Asking& asking);
-  DoorId door_after(std::optional<DoorId> door) const;
+  RetryPause& pause_of(const Asking& asking) { return asking.query.is_urgent ? urgent_pause_ : pause_; }
+  bool is_stuck(const Asking& asking) const;
+  void on_progress(DoorId door, bool is_awaited, u64 entries, Asking& asking);
+  void time_part(Seat seat, bool is_awaited, u64 entries, Asking& asking);
+  void on_short_page(bool is_awaited, Asking& asking);
+  Route route_from(std::optional<Seat> seat) const;
   void send(Asking& asking);
   void send(const Asking& asking, DoorId door, std::optional<Seat> source);
   void send_waiting(Asking& asking);
   void on_no_news(Asking& asking);
   void on_failed(Asking& asking);
   void expire(Asking& asking);
-  void retry_at_once();
+  void retry_one();
 
   const Cluster& cluster_;
   Runtime& runtime_;
   ConnectionPool& pool_;
-  DoorTurns& turns_;
+  const RequestTimeout& timeout_;
   const SigningKey& key_;
   u64 last_number_ = 0;
   std::map<u64, Asking> asking_;
-  std::optional<DoorId> last_to_fail_;
-  std::optional<DoorId> last_without_news_;  // the same, for queries that wait
+  std::optional<Seat> first_seat_;  // where a new query begins, unless at the primary
+  std::optional<Seat> news_seat_;   // the same, for one that waits
+  std::vector<DoorId> searched_;    // by seat; empty before the first exchange
   Detour detour_;
   PagePace pace_;
-  Time last_turn_;
-  Duration retry_gap_{};  // the least between two tries of a query
-  Time retry_gap_until_;
+  RetryPause pause_;
+  RetryPause urgent_pause_;
+  u64 retries_ = 0;
   Time next_retry_;  // of a query that has used its tries out of turn
   u64 overtaker_ = 0;  // the number of the last query that was tried out of turn
 };

@@ -5,12 +5,8 @@
 namespace keelhold {
 namespace {
 
-using Evidence = DoorScores::Evidence;
-
-// A hedge costs up to f copies and f canaries, and is earned back with this many timely answers for each f.
-constexpr u32 answers_per_copy = 25;
-constexpr u32 free_hedges_min = 3;
-constexpr Duration canary_timeout_min = 1s;
+constexpr std::size_t max_small_operations = 16;
+constexpr Duration max_large_excuse = 1s;
 constexpr Duration backlog_min = 40ms;
 // A request is overdue after three quarters of this at the least, as the gateway's key has it.
 constexpr Duration max_overdue_after = 1s;
@@ -24,20 +20,26 @@ bool is_kind_for(const Result& result, const ToDoor& submit) {
 
 }  // namespace
 
-Router::Router(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKey& own_key,
-               std::function<Request()> make_canary)
+Router::Router(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKey& own_key)
     : trust_(trust),
       runtime_(runtime),
       own_key_(own_key),
-      make_canary_(std::move(make_canary)),
       pool_(trust, runtime, links, own_key.public_key()),
       window_(runtime),
-      turns_(runtime, pool_, trust.cluster().seats()),
+      timeout_(trust.cluster().blocking_set()),
+      trials_(runtime, pool_),
       exchange_(runtime, pool_),
-      queries_(trust.cluster(), runtime, pool_, turns_, own_key_),
-      overdue_after_(max_overdue_after - own_key.public_key()[0] * max_overdue_after / 1024),
-      hedge_price_(answers_per_copy * std::max<u32>(trust.cluster().f(), 1)),
-      free_hedges_(std::max<u32>(trust.cluster().dispensable(), free_hedges_min)) {}
+      queries_(trust.cluster(), runtime, pool_, timeout_, own_key_),
+      overdue_after_(max_overdue_after - own_key.public_key()[0] * max_overdue_after / 1024) {}
+
+bool Router::is_small(const PendingRequest& request) {
+  return request.operations <= max_small_operations;
+}
+
+// Doors serve small requests first.
+Duration Router::large_excuse(const PendingRequest& request) const {
+  return is_small(request) ? 0us : std::min(2 * last_large_answer_, max_large_excuse);
+}
 
 void Router::submit(Request request, OnAnswer done, std::function<bool()> gives_up) {
   enqueue(std::move(request), std::move(done))->gives_up = std::move(gives_up);
@@ -56,7 +58,7 @@ Router::Requests::iterator Router::enqueue(Request request, OnAnswer done) {
   waiting_.push_back({Submit{std::move(request)}, digest, operations, std::move(done)});
   waiting_.back().overdue_at = runtime_.now() + overdue_after_ +
                                time_per_operation * (operations_in_flight_ + operations) +
-                               (may_copy(waiting_.back()) ? 0us : large_excuse());
+                               large_excuse(waiting_.back());
   waiting_.back().overdue_at =
       std::min(waiting_.back().overdue_at, std::exchange(dropped_overdue_at_, never));
   const bool is_new = requests_.emplace(digest, std::prev(waiting_.end())).second;
@@ -97,7 +99,7 @@ bool Router::is_backed_up() const {
   return has_queued(in_flight_.front());
 }
 
-// Unlike the scores, this bound does not get used to a slow cluster.
+// Unlike the timeout, this bound does not get used to a slow cluster.
 bool Router::has_queued(const PendingRequest& request) const {
   return runtime_.now() - request.last_sent >
          2 * quickest_answer_ + backlog_min + time_per_operation * request.operations;
@@ -132,7 +134,8 @@ void Router::on_door_message(DoorId door, FromDoor message) {
                  [&](const DoorStanding& standing) {
                    queries_.on_reply(door, standing.query, message);
                    pool_.on_standing(door, standing);
-                   on_told_wait(door, std::clamp<Duration>(standing.wait, 0s, 1h));
+                   exchange_.on_probe_reply();
+                   on_told_wait(door, standing);
                  },
                  [&](const Entries& entries) { queries_.on_reply(door, entries.query, message); },
                  [&](const JournalRun& run) { queries_.on_reply(door, run.query, message); },
@@ -146,60 +149,48 @@ void Router::on_answer(DoorId door, Answer answer) {
   const Digest digest = answer.result.request;
   const auto found = requests_.find(digest);
   const bool is_awaited = found != requests_.end();
-  const bool is_canary = this->is_canary(door, digest);
-  const Hedge::Leg* leg = hedge_ ? hedge_->leg_at(door) : nullptr;
-  const bool is_leg = leg != nullptr && ((hedge_->request == digest && !leg->has_answered) ||
-                                         (leg->canary == digest && !leg->has_forwarded));
-  if (!is_awaited && !is_canary && !is_leg) return;
+  const bool is_raced = race_ && race_->request == digest;
+  Race::Leg* leg = is_raced ? race_->leg_at(door) : nullptr;
+  if (leg != nullptr && (!leg->sent || leg->took)) leg = nullptr;
+  if (!is_awaited && leg == nullptr && !trials_.awaits(door, digest)) return;
   const Time now = runtime_.now();
   VerifiedHeader verified = trust_.verify(answer, now);
   if (!verified || (is_awaited && !is_kind_for(answer.result, found->second->submit))) {
-    const Time asked = is_awaited ? found->second->first_sent.value_or(now)
-                       : is_leg   ? hedge_->started
-                                  : canary_->sent;
+    const Time asked = is_awaited       ? found->second->first_sent.value_or(now)
+                       : leg != nullptr ? *leg->sent
+                                        : now - timeout_.get();
     // Mostly it is the door's own lease. And a hostile door gains nothing: it could have hung up itself.
     const bool has_expired = trust_.has_expired(answer, asked, now);
     ++(has_expired ? counts_.expired_answers : counts_.false_answers);
     return has_expired ? pool_.on_down(door) : pool_.dismiss(door);
   }
   answer.attested = std::move(verified);
-  if (is_awaited) {
-    const PendingRequest& request = *found->second;
-    const bool is_own_door = request.route && request.route->door == door;
-    answer_asked_at_ = is_own_door ? request.last_sent
-                       : is_leg    ? leg->asked
-                                   : request.first_sent.value_or(now);
-  }
-  if (is_awaited) measure(*found->second, door);
-  if (is_leg || (hedge_ && hedge_->request == digest)) on_hedge_answer(door, digest);
-  if (is_canary) end_canary(now - canary_->sent);
-  if (is_awaited) finish(found->second, answer);
-}
-
-void Router::on_told_wait(DoorId door, Duration wait) {
-  if (Hedge::Leg* leg = hedge_ ? hedge_->leg_at(door) : nullptr)
-    leg->may_be_busy = leg->may_be_busy && !is_much_quicker(wait, leg->asked - hedge_->request_sent);
-  if (turns_.door() == door) told_wait_.wait = wait;
+  trials_.on_answer(door, digest, timeout_.in_time());
+  if (is_raced) on_race_answer(leg);
+  if (!is_awaited) return;
+  const PendingRequest& request = *found->second;
+  const bool is_own_door = request.route && request.route->door == door;
+  answer_asked_at_ = is_own_door      ? request.last_sent
+                     : leg != nullptr ? *leg->sent
+                                      : request.first_sent.value_or(now);
+  measure(request, door);
+  finish(found->second, answer);
 }
 
 void Router::measure(const PendingRequest& request, DoorId door) {
   const Time now = runtime_.now();
   const bool is_own_door = request.route && request.route->door == door;
   const Duration took = now - (is_own_door ? request.last_sent : request.first_sent.value_or(now));
-  if (!may_copy(request)) last_large_answer_ = took;
+  if (!is_small(request)) last_large_answer_ = took;
   operation_window_.on_answer(request.operations, has_queued(request), now);
   if (!is_own_door) return;
   quickest_answer_ = std::min(quickest_answer_, took);
-  if (canary_ && canary_->sent <= request.last_sent)
-    canary_->deadline = std::min(canary_->deadline, now + std::max(canary_timeout_min, 2 * took));
-  const Duration timeout = pool_.timeout();
-  if (took < timeout + request.allowance && hedge_debt_ > 0) --hedge_debt_;
-  if (took < hedge_timeout() + request.allowance) slow_spell_.end();
-  // Once a round trip, as in TCP, or a stall would count once for each request that it held up.
-  if (request.last_sent < last_measured_) return;
-  last_measured_ = now;
-  pool_.scores().on_answer(request.route->seat, std::max(took - request.allowance, quickest_answer_),
-                           timeout);
+  if (race_ && race_->request == request.digest) return;
+  timeout_.on_answer(std::max(took - request.allowance, quickest_answer_));
+  if (pool_.routes().empty() || pool_.routes().front().door != door) return;
+  const bool was_demoted = pool_.ranking().demotion(request.route->seat) > 0;
+  pool_.ranking().on_primary_answer(request.route->seat, took);
+  if (was_demoted) pool_.sort_routes();
 }
 
 void Router::finish(Requests::iterator request, const Answer& answer) {
@@ -217,15 +208,10 @@ void Router::finish(Requests::iterator request, const Answer& answer) {
     window_.on_answer();
     last_refusal_.reset();
   }
-  for (Trial* trial : {&trial_, &read_trial_}) {
-    if (trial->turn == turns_.number() && trial->request == finished.digest) on_trial_answer(*trial);
-  }
   finished.done(answer);
 }
 
 void Router::on_refusal(DoorId door, const Refusal& refusal) {
-  // Counted as late, or a door could keep its good score, and with it all the canaries, by refusing them.
-  if (is_canary(door, refusal.request)) return end_canary(pool_.timeout());
   const auto found = requests_.find(refusal.request);
   if (found == requests_.end()) return;
   if (refusal.reason == RefusalReason::not_admitted) key_refused_by_.set(pool_.seat_of(door));
@@ -234,14 +220,15 @@ void Router::on_refusal(DoorId door, const Refusal& refusal) {
     if (found->second->refused_by.none()) ++refused_payments_;
     found->second->refused_by.set(pool_.seat_of(door));
   }
+  if (race_ && race_->request == refusal.request) race_->was_refused = true;
   if (!found->second->route || found->second->route->door != door) return;
   ++counts_.refusals;
   last_refusal_ = refusal.reason;
   if (refusal.reason == RefusalReason::not_open) return pool_.on_not_open(door);
   found->second->was_refused = true;
   const Seat seat = found->second->route->seat;
-  if (window_.on_refusal(in_flight_.size(), pool_.timeout(), trust_.cluster().weak_quorum()))
-    eject(seat, Evidence::ambiguous);
+  if (window_.on_refusal(in_flight_.size(), timeout_.in_time(), trust_.cluster().weak_quorum()))
+    pool_.demote(seat, DoorRanking::Fault::slow);
   window_.on_retry_after(seat, refusal.retry_after, trust_.cluster().weak_quorum());
   take_back(found->second);
 }
@@ -252,25 +239,40 @@ void Router::keep_doors_that_hold_requests() {
   if (in_flight_.empty() || runtime_.now() - *in_flight_.front().first_sent < backlog_min) return;
   for (const PendingRequest& request : in_flight_) {
     pool_.expect_answer(request.route->door);
-    if (!may_copy(request)) pool_.expect_answer(request.former_door);
+    if (!is_small(request)) pool_.expect_answer(request.former_door);
   }
+}
+
+void Router::exchange_if_stuck(WakeTime& wake) {
+  const Time query_sent = queries_.first_sent();
+  Time overdue_at = query_sent != never ? query_sent + overdue_after_ : never;
+  for (const Requests* requests : {&in_flight_, &waiting_}) {
+    for (const PendingRequest& request : *requests) overdue_at = std::min(overdue_at, request.overdue_at);
+  }
+  const u64 probes = exchange_.probes_sent();
+  if (exchange_.poll(overdue_at, timeout_.get(), wake)) {
+    timeout_.on_exchange();
+    queries_.on_exchange();
+  }
+  counts_.probes += exchange_.probes_sent() - probes;
+  queries_.ask_other_replicas(runtime_.now() - overdue_after_);
 }
 
 Time Router::poll() {
   WakeTime wake(runtime_.now());
   keep_doors_that_hold_requests();
-  if (canary_ && runtime_.now() >= canary_->deadline) give_up_on_canary();
-  if (hedge_ && runtime_.now() >= hedge_->verdict_at) end_hedge();
+  if (race_ && runtime_.now() >= race_->ends) end_race();
   do {
+    trials_.poll(wake);
     pool_.poll(wake);
     send_waiting();
-    start_hedge_if_late(wake);
-    extend_hedge(wake);
+    start_race_if_late(wake);
+    run_race(wake);
     queries_.poll(wake);
-    tend_overdue(wake);
+    exchange_if_stuck(wake);
   } while (pool_.has_work());
-  if (canary_) wake.offer(canary_->deadline);
-  if (hedge_) wake.offer(hedge_->verdict_at);
+  counts_.query_retries = queries_.retries();
+  if (race_) wake.offer(race_->ends);
   wake.offer(window_.paused_until());
   return wake.earliest();
 }

@@ -5,22 +5,24 @@
 #include <unordered_map>
 
 #include "client/core/door_exchange.hpp"
-#include "client/core/door_turns.hpp"
-#include "client/core/hedge.hpp"
+#include "client/core/door_trials.hpp"
 #include "client/core/operation_window.hpp"
 #include "client/core/queries.hpp"
+#include "client/core/race.hpp"
 #include "client/core/send_window.hpp"
-#include "client/core/slow_spell.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
 
 struct RouterCounts {
-  u64 requests = 0;         // distinct, canaries too
+  u64 requests = 0;         // distinct
   u64 operations_sent = 0;  // counted again each time that their request is sent
   u64 queries = 0;          // distinct
-  u64 canaries = 0;
-  u64 hedges = 0;  // copies sent
+  u64 query_retries = 0;
+  u64 races = 0;
+  u64 probes = 0;
+  u64 hedges = 0;        // copies of small requests in races
+  u64 trial_copies = 0;  // to doors that had not answered lately
   u64 refusals = 0;
   u64 doors_blamed = 0;  // for staying silent while another door answered
   u64 false_answers = 0;
@@ -32,16 +34,13 @@ struct RouterCounts {
 // than once on the way, and the answer may be to any of those executions.
 //
 // It takes no door's word about anything. A door loses its place when another seat does the same job better:
-// in a hedge, if it is late, or with canaries, if it is only slow. Behind those stand DoorTurns and
-// DoorExchange.
+// in a Race, if it is late, or in DoorTrials, if it is only slow. Behind those stands DoorExchange.
 class Router final : public DoorLogic {
  public:
   using OnAnswer = std::function<void(const Answer& answer)>;
 
-  // `own_key` is the key that the connections prove. `make_canary`, if given, makes a fresh request that
-  // changes nothing, with which doors can be compared. Everything passed by reference outlives the router.
-  Router(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKey& own_key,
-         std::function<Request()> make_canary = {});
+  // `own_key` is the key that the connections prove. Everything passed by reference outlives the router.
+  Router(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKey& own_key);
   Router(const Router&) = delete;
   Router& operator=(const Router&) = delete;
 
@@ -90,51 +89,29 @@ class Router final : public DoorLogic {
     OnAnswer done;
     std::function<bool()> gives_up;
     Time overdue_at;             // never changes
-    u64 turn = 0;                // the last whose door was given it
     std::optional<Route> route;  // while in flight
     DoorId former_door = 0;      // which may still have it
-    bool is_stopgap = false;     // it went to an ejected door, for want of a better one
+    bool is_stopgap = false;     // it went to a demoted door, for want of a better one
     bool was_refused = false;
     std::bitset<limits::seats> refused_by;  // of a payment: the seats whose doors did, a copy too
     std::optional<Time> first_sent;
     Time last_sent;
     Duration allowance{};  // what it may take beyond a small request, for itself and those ahead of it
-    u32 moves = 0;         // away from doors that lost a hedge
+    // Doors that each hold it and then give it back share one timeout.
+    Time held_since;  // while in flight
+    Duration held{};  // while it waits
   };
   using Requests = std::list<PendingRequest>;
 
-  // The request that a door was given first in its turn.
-  struct Trial {
-    u64 turn = 0;
-    Digest request{};
-    Time sent;
-    std::optional<Time> answered_at;
-  };
-
-  // How long requests wait at the door whose turn it is, by its own word.
-  struct ToldWait {
-    u64 turn = 0;
-    Time asked;
-    std::optional<Duration> wait;
-  };
-
-  struct Canary {
-    Route route;
-    Digest request{};
-    Time sent;
-    Time deadline = never;  // set once another door has shown that the cluster works
-  };
-
+  static bool is_small(const PendingRequest& request);
   bool can_send() const;
   bool has_queued(const PendingRequest& request) const;
+  Duration large_excuse(const PendingRequest& request) const;
   Requests::iterator enqueue(Request request, OnAnswer done);
   void on_answer(DoorId door, Answer answer);
   void on_refusal(DoorId door, const Refusal& refusal);
-  void on_told_wait(DoorId door, Duration wait);
-  bool is_canary(DoorId door, const Digest& request) const;
-  void give_up_on_canary();
   void keep_doors_that_hold_requests();
-  void end_canary(Duration took);
+  void exchange_if_stuck(WakeTime& wake);
   void measure(const PendingRequest& request, DoorId door);
   void finish(Requests::iterator request, const Answer& answer);
 
@@ -143,58 +120,38 @@ class Router final : public DoorLogic {
   void launch(Requests::iterator waiting);
   void drop(Requests::iterator waiting);
   void send(const PendingRequest& request, DoorId door);
-  Digest send_canary(DoorId door);
   void take_back(Requests::iterator request);
   void take_back_all(DoorId door);
   void take_back_lost();
-  void eject(Seat seat, DoorScores::Evidence evidence);
 
-  Duration hedge_timeout() const;
-  bool may_copy(const PendingRequest& request) const;
-  Time hedge_due(const PendingRequest& request) const;
-  void start_hedge_if_late(WakeTime& wake);
-  void extend_hedge(WakeTime& wake);
-  void on_hedge_answer(DoorId door, const Digest& request);
-  void end_hedge();
-
-  Duration leg_gap() const;
-
-  Duration large_excuse() const;
-  void tend_overdue(WakeTime& wake);
-  bool is_worth_a_copy(const PendingRequest& request, DoorId door);
-  void hand_over(PendingRequest& request, DoorId door);
-  void try_oldest_read(DoorId door, WakeTime& wake);
-  void on_trial_answer(Trial& trial);
+  void start_race_if_late(WakeTime& wake);
+  void run_race(WakeTime& wake);
+  void ask_for_wait(Race::Leg& leg);
+  void send_copy(Race::Leg& leg);
+  void on_told_wait(DoorId door, const DoorStanding& standing);
+  void on_race_answer(Race::Leg* leg);
+  void end_race();
 
   Trust& trust_;
   Runtime& runtime_;
   const SigningKey& own_key_;
-  std::function<Request()> make_canary_;
   ConnectionPool pool_;
   SendWindow window_;
   OperationWindow operation_window_;
-  DoorTurns turns_;
+  RequestTimeout timeout_;
+  DoorTrials trials_;
   DoorExchange exchange_;
   Queries queries_;
   Duration overdue_after_;
-  Trial trial_;
-  Trial read_trial_;  // beside a payment that doors refuse
-  ToldWait told_wait_;
-  Time dropped_overdue_at_ = never;  // passes to the next request, so giving up does not put off the turns
+  Time dropped_overdue_at_ = never;  // passes to the next request, so giving up does not put off an exchange
   Requests waiting_;
   Requests in_flight_;  // in the order in which they were sent
   std::size_t operations_in_flight_ = 0;
   std::unordered_map<Digest, Requests::iterator, DigestHash> requests_;
   std::size_t refused_payments_ = 0;  // that are still unanswered
   std::optional<Requests::iterator> passing_;
-  std::optional<Canary> canary_;
-  std::optional<Hedge> hedge_;  // one at a time
-  u32 hedge_price_;             // in timely answers
-  u32 free_hedges_;             // enough for f colluders, one after another
-  u32 hedge_debt_ = 0;
-  Time last_needless_hedge_;
-  SlowSpell slow_spell_;
-  Time last_measured_;
+  std::optional<Race> race_;  // one at a time
+  Time all_were_late_at_;
   Time answer_asked_at_;
   Duration quickest_answer_ = 5s;
   Duration last_large_answer_{};

@@ -76,7 +76,7 @@ RouterLink::RouterLink(GatewayId id, const SigningKey& key, Trust& trust, Runtim
       trust_(trust),
       runtime_(runtime),
       tagger_(trust.cluster(), key_),
-      router_(trust, runtime, links, key_, [this] { return sign(0, {.reads = {ReadBook{id_}}}); }) {}
+      router_(trust, runtime, links, key_) {}
 
 void RouterLink::send(u64 admissions, const CommandBody& body, OnResult done, GivesUp gives_up) {
   if (body.calls.empty()) {

@@ -4,11 +4,6 @@
 #include "client/core/router_rules.hpp"
 
 namespace keelhold {
-namespace {
-
-using Evidence = DoorScores::Evidence;
-
-}  // namespace
 
 bool Router::can_send() const {
   const std::size_t passing = passing_ && (*passing_)->route ? 1 : 0;
@@ -16,15 +11,15 @@ bool Router::can_send() const {
 }
 
 Route Router::target() const {
-  if (hedge_ && hedge_->winner() != hedge_->legs.end()) return hedge_->winner()->route;
+  if (race_ && &race_->winner() != &race_->legs.front()) return race_->winner().route;
   return pool_.routes().front();
 }
 
 void Router::send_waiting() {
   take_back_lost();
-  const auto is_ejected = [&](const Route& route) { return pool_.scores().ejection(route.seat) > 0; };
-  if (!in_flight_.empty() && in_flight_.front().is_stopgap && is_ejected(*in_flight_.front().route) &&
-      !is_ejected(target())) {
+  const auto is_demoted = [&](const Route& route) { return pool_.ranking().demotion(route.seat) > 0; };
+  if (!in_flight_.empty() && in_flight_.front().is_stopgap && is_demoted(*in_flight_.front().route) &&
+      !is_demoted(target())) {
     take_back_all(in_flight_.front().route->door);
   }
   // Once it has been refused itself, it waits for the pause like any other.
@@ -48,17 +43,21 @@ void Router::launch(Requests::iterator waiting) {
     return drop(waiting);
   in_flight_.splice(in_flight_.end(), waiting_, waiting);
   PendingRequest& request = in_flight_.back();
-  request.route = target();
-  request.is_stopgap = pool_.scores().ejection(request.route->seat) > 0 && !pool_.are_all_open();
+  const bool is_raced = race_ && race_->answered != never;
+  const auto tried =
+      request.first_sent || is_raced ? std::nullopt : trials_.pick(request.digest, request.operations);
+  request.route = tried && !tried->is_copy ? tried->route : target();
+  request.is_stopgap =
+      pool_.ranking().demotion(request.route->seat) > 0 && (is_raced || !pool_.are_all_open());
   request.last_sent = runtime_.now();
+  request.held_since = request.last_sent - request.held;
   operations_in_flight_ += request.operations;
-  request.allowance = time_per_operation * operations_in_flight_;
+  request.allowance = time_per_operation * operations_in_flight_ + large_excuse(request);
   send(request, request.route->door);
-  if (request.first_sent) return;
-  request.first_sent = request.last_sent;
-  if (!make_canary_ || canary_ || hedge_) return;
-  if (const auto route = pool_.scores().next_canary(pool_.routes()))
-    canary_ = Canary{*route, send_canary(route->door), request.last_sent};
+  if (!request.first_sent) request.first_sent = request.last_sent;
+  if (!tried || !tried->is_copy) return;
+  ++counts_.trial_copies;
+  send(request, tried->route.door);
 }
 
 void Router::send(const PendingRequest& request, DoorId door) {
@@ -67,7 +66,8 @@ void Router::send(const PendingRequest& request, DoorId door) {
 }
 
 void Router::take_back(Requests::iterator request) {
-  if (hedge_ && hedge_->request == request->digest) hedge_.reset();
+  if (race_ && race_->request == request->digest) race_.reset();
+  request->held = runtime_.now() - request->held_since;
   request->former_door = std::exchange(request->route, std::nullopt)->door;
   operations_in_flight_ -= request->operations;
   // The oldest go out again first.
@@ -86,20 +86,16 @@ void Router::take_back_all(DoorId door) {
 
 void Router::take_back_lost() {
   for (const DoorId door : pool_.take_lost()) {
-    if (canary_ && canary_->route.door == door) canary_.reset();
-    if (hedge_) std::erase_if(hedge_->legs, [&](const Hedge::Leg& leg) { return leg.route.door == door; });
+    if (race_ && race_->legs.front().route.door == door) race_.reset();
+    if (race_) std::erase_if(race_->legs, [&](const Race::Leg& leg) { return leg.route.door == door; });
     // It may open again at once. One that hangs up is kept waiting by the pool instead.
     const auto held =
         std::ranges::find(in_flight_, door, [](const auto& request) { return request.route->door; });
-    if (held != in_flight_.end() && pool_.is_greeted(door)) eject(held->route->seat, Evidence::ambiguous);
+    if (held != in_flight_.end() && pool_.is_greeted(door))
+      pool_.demote(held->route->seat, DoorRanking::Fault::slow);
     take_back_all(door);
     queries_.on_lost(door);
   }
-}
-
-void Router::eject(Seat seat, Evidence evidence) {
-  pool_.scores().eject(seat, evidence);
-  pool_.sort_routes();
 }
 
 }  // namespace keelhold

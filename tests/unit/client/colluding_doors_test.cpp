@@ -25,10 +25,10 @@ class TwoColluders : public OneGateway {
   }
 };
 
-TEST_F(TwoColluders, TwoFreeRidersCostOneHedge) {
+TEST_F(TwoColluders, TwoFreeRidersCostARaceEach) {
   for (const Seat seat : colluders()) service.manners[seat].free_rides = true;
   EXPECT_LT(longest_of_payments(20, 2ms), 100ms);
-  EXPECT_EQ(gateway()->router().counts().hedges, 2U);
+  EXPECT_EQ(gateway()->router().counts().races, 2U);
   EXPECT_LT(time_to_pay(), 10ms);
 }
 
@@ -56,13 +56,13 @@ TEST_F(TwoColluders, AWitnessThatHoldsARequestAndFeignsAStallYieldsToTheThirdDoo
 
 // Stalls can leave honest seats with long records, beside which two fresh offenders look mild.
 TEST_F(TwoColluders, TheyAreNotPardonedInTurnWhileHonestSeatsStayShunned) {
-  DoorScores scores(gateway().runtime, Thresholds::of(7).value());
+  DoorRanking ranking(gateway().runtime, 7);
   for (const Seat seat : std::array<Seat, 8>{3, 4, 3, 4, 3, 4, 1, 2}) {
-    scores.eject(seat, DoorScores::Evidence::clear);
+    ranking.demote(seat, DoorRanking::Fault::silent);
     run_for(100ms);
   }
-  EXPECT_LT(std::max(scores.ejection(3), scores.ejection(4)),
-            std::min(scores.ejection(1), scores.ejection(2)));
+  EXPECT_LT(std::max(ranking.demotion(3), ranking.demotion(4)),
+            std::min(ranking.demotion(1), ranking.demotion(2)));
 }
 
 TEST_F(TwoColluders, NeitherCanAnswerAProbeThatWentToAnotherDoor) {

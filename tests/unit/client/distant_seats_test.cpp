@@ -1,6 +1,5 @@
 // Gateways that seldom pay, at seven honest seats whose answers always take about as long.
 
-#include "fakes/known_bug.hpp"
 #include "unit/client/fake_service.hpp"
 
 #include <list>
@@ -49,7 +48,6 @@ TEST_F(QuietGateways, ControlNeitherHedgeNorDialAtNearSeats) {
 TEST_F(QuietGateways, NorAtDistantSeats) {
   pay_with_answers_after(300ms);
   EXPECT_EQ(service.connections, 3 * gateway_count);
-  const KnownBug known("S511");
   EXPECT_LE(hedges, payments / 20);
 }
 

@@ -15,7 +15,8 @@ constexpr Duration run_time = 20s;
 
 class Fleet {
  public:
-  explicit Fleet(Seat seats) : service(seats, gateway_count), waits_(gateway_count) {
+  explicit Fleet(Seat seats, Questions questions = Questions::answered_at_once)
+      : service(seats, gateway_count, questions), waits_(gateway_count) {
     for (GatewayId id = 0; id < gateway_count; ++id) gateways_.emplace_back(service, trust_, id);
     service.scheduler.run_for(1500ms);
     for (GatewayId id = 0; id < gateway_count; ++id) keep_paying(id);
@@ -237,11 +238,11 @@ std::vector<Attack> attacks() {
   };
 }
 
-class DoorAttacks : public testing::TestWithParam<std::tuple<Attack, int>> {};
+class DoorAttacks : public testing::TestWithParam<std::tuple<Attack, int, Questions>> {};
 
 TEST_P(DoorAttacks, EveryGatewayIsAnsweredSoonAndSendsLittleMore) {
-  const auto& [attack, seats] = GetParam();
-  Fleet fleet(static_cast<Seat>(seats));
+  const auto& [attack, seats, questions] = GetParam();
+  Fleet fleet(static_cast<Seat>(seats), questions);
   attack.begin(fleet);
   const Fleet::Experience seen = fleet.measure();
   std::cout << fmt::format("| {} | {} | {} | {} | {} | {:.2f} | {} |\n", attack.name, seats, seen.p99 / 1ms,
@@ -257,7 +258,13 @@ std::string name_of_run(const testing::TestParamInfo<DoorAttacks::ParamType>& ru
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, DoorAttacks,
-                         testing::Combine(testing::ValuesIn(attacks()), testing::Values(4, 7, 13)), name_of_run);
+                         testing::Combine(testing::ValuesIn(attacks()), testing::Values(4, 7, 13),
+                                          testing::Values(Questions::answered_at_once)),
+                         name_of_run);
+INSTANTIATE_TEST_SUITE_P(WithHeldQuestions, DoorAttacks,
+                         testing::Combine(testing::ValuesIn(attacks()), testing::Values(7),
+                                          testing::Values(Questions::held)),
+                         name_of_run);
 
 TEST(ThirteenSeats, AGatewayKeepsFiveConnectionsAlsoThroughRebuilds) {
   Fleet fleet(13);

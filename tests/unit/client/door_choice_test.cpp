@@ -129,7 +129,7 @@ TEST_F(OneGateway, ADoorCannotStretchThePatienceByCreeping) {
 
 TEST_F(OneGateway, ADoorCannotCreepUpBetweenTwoSamples) {
   Duration& delay = service.manners[first_seat()].delay;
-  const auto samples = [&] { return gateway()->router().counts().canaries; };
+  const auto samples = [&] { return gateway()->router().counts().trial_copies; };
   for (const u64 before = samples(); samples() == before;) time_to_pay();
   Duration worst{};
   for (delay = 5ms; delay < 2s; delay = delay * 5 / 4) worst = std::max(worst, time_to_pay());
@@ -141,10 +141,10 @@ TEST_F(OneGateway, ADoorThatHurriesForEachRaceCannotCreepAndIsLeft) {
   const Seat slow = first_seat();
   Duration hold = 12ms;
   Duration worst{};
-  u64 samples = gateway()->router().counts().canaries;
+  u64 samples = gateway()->router().counts().trial_copies;
   service.manners[slow].misread = [&](ToDoor& message) {
     if (!std::holds_alternative<Submit>(message)) return;
-    const u64 samples_now = gateway()->router().counts().canaries;
+    const u64 samples_now = gateway()->router().counts().trial_copies;
     const bool is_raced = std::exchange(samples, samples_now) != samples_now;
     hold = is_raced ? hold : hold * 21 / 20;
     service.manners[slow].delay = is_raced ? 0ms : hold;
@@ -180,16 +180,11 @@ class SevenSeats : public OneGateway {
  protected:
   explicit SevenSeats(Seat seats = 7) : OneGateway(seats) {}
 
-  // The first and the second door, which are the two that get any request.
+  // The first and the second door, of a gateway that has served for a while.
   std::vector<Seat> both_seats() {
-    std::ranges::fill(service.submits, 0);
     for (int payments = 0; payments < 70; ++payments) time_to_pay();
-    std::vector<Seat> seats;
-    for (Seat seat = 0; seat < service.cluster().seats(); ++seat) {
-      if (service.submits[seat] > 0) seats.push_back(seat);
-    }
-    EXPECT_EQ(seats.size(), 2U);
-    return seats;
+    EXPECT_EQ(first_seat(), favourites()[0]);
+    return {favourites()[0], favourites()[1]};
   }
 };
 

@@ -22,8 +22,31 @@ FakeDoor::FakeDoor(FakeService& service, Identity identity, DoorState state)
       identity_(std::move(identity)),
       state_(state),
       runtime_(service.scheduler),
-      node_(service.network, runtime_) {
+      node_(service.network, runtime_),
+      invitations_([this](CallerId /*caller*/) { return wait(); },
+                   [this](CallerId caller, const Probe& question) {
+                     send(caller, DoorStanding{.query = question.query, .state = state_, .wait = wait()});
+                   }) {
   node_.open_door(identity_.lease, *this);
+  if (service.questions == Questions::held)
+    runtime_.drive([this] { return invitations_.poll(runtime_.now()); });
+}
+
+Duration FakeDoor::wait() {
+  return arrivals_.empty() ? 0us : runtime_.now() - *arrivals_.begin();
+}
+
+void FakeDoor::on_probe(CallerId caller, const Probe& probe) {
+  ++service_.probes;
+  if (service_.questions == Questions::held && age_in(probe))
+    return invitations_.on_question(caller, probe, true, runtime_.now());
+  send(caller,
+       DoorStanding{.query = probe.query, .state = state_, .attested = *service_.newest, .wait = wait()});
+}
+
+void FakeDoor::on_caller_down(CallerId caller) {
+  callers_.erase(caller);
+  invitations_.forget(caller);
 }
 
 void FakeDoor::send(CallerId caller, FromDoor message) {
@@ -51,26 +74,19 @@ void FakeDoor::announce(DoorState state, Duration spread) {
 
 void FakeDoor::on_caller_message(CallerId caller, ToDoor message) {
   if (const auto& misread = service_.manners[identity_.seat()].misread) misread(message);
-  std::visit(
-      Overloaded{
-          [&](const Submit& submit) { on_submit(caller, submit.request); },
-          [&](const Probe& probe) {
-            ++service_.probes;
-            const Duration wait = arrivals_.empty() ? 0us : runtime_.now() - *arrivals_.begin();
-            send(caller,
-                 DoorStanding{
-                     .query = probe.query, .state = state_, .attested = *service_.newest, .wait = wait});
-          },
-          [&](const WalkAccount& query) { send(caller, service_.walk(query)); },
-          [&](const FindVerdict& query) { send(caller, service_.find(query)); },
-          [&](const ReadPage& query) {
-            send_page(caller, query, runtime_.now() + PageQuery::max_wait);
-            ++service_.page_queries;
-          },
-          [](const ReadJournal& /*query*/) {},
-          [](const ShowWardens& /*from wardens*/) {},
-      },
-      message);
+  std::visit(Overloaded{
+                 [&](const Submit& submit) { on_submit(caller, submit.request); },
+                 [&](const Probe& probe) { on_probe(caller, probe); },
+                 [&](const WalkAccount& query) { send(caller, service_.walk(query)); },
+                 [&](const FindVerdict& query) { send(caller, service_.find(query)); },
+                 [&](const ReadPage& query) {
+                   send_page(caller, query, runtime_.now() + PageQuery::max_wait);
+                   ++service_.page_queries;
+                 },
+                 [](const ReadJournal& /*query*/) {},
+                 [](const ShowWardens& /*from wardens*/) {},
+             },
+             message);
 }
 
 void FakeDoor::send_page(CallerId caller, const ReadPage& query, Time until) {
@@ -110,7 +126,7 @@ void FakeDoor::on_submit(CallerId caller, const Request& request) {
   });
 }
 
-FakeService::FakeService(Seat seats, u32 gateways)
+FakeService::FakeService(Seat seats, u32 gateways, Questions questions)
     : keys({.seats = seats,
             .opening = {.accounts = 16, .gateways = gateways, .institutions = 2, .balance = opening_balance},
             .segment_bits = 18}),
@@ -119,6 +135,7 @@ FakeService::FakeService(Seat seats, u32 gateways)
                                {limits::remembered_calls, IndexSeed{1}})
                  .value()),
       manners(seats),
+      questions(questions),
       submits(seats),
       books_(gateways) {
   for (Seat seat = 0; seat < seats; ++seat) identities_.push_back(keys.identity(seat));
@@ -323,6 +340,7 @@ void TestGateway::pay(const PayRequest& request, Time deadline, OnTransfers done
 DoorId TestGateway::dial(const Address& address) {
   const DoorId door = ++last_door_;
   connections_[door] = std::nullopt;
+  addresses_[door] = address;
   most_connections = std::max(most_connections, connections_.size());
   runtime.post(service_.wait_to_dial(address), [=, this] { connect(door, address); });
   return door;
@@ -342,7 +360,16 @@ void TestGateway::send(DoorId door, const ToDoor& message) {
   if (found != connections_.end() && found->second) node_.send_to_door(*found->second, message);
 }
 
+Duration TestGateway::distance(DoorId door) const {
+  for (const auto& one : service_.doors) {
+    if (one && one->identity().lease.terms.addresses.door == addresses_.at(door))
+      return service_.manners[one->identity().seat()].distance;
+  }
+  return {};
+}
+
 void TestGateway::close(DoorId door) {
+  addresses_.erase(door);
   const auto closed = connections_.extract(door);
   if (closed && closed.mapped()) node_.hang_up(*closed.mapped());
 }

@@ -4,6 +4,7 @@
 // slow, silent or dishonest.
 
 #include "client/core/gateway.hpp"
+#include "door/invitations.hpp"
 #include "fakes/fake_network.hpp"
 #include "fakes/test_cluster.hpp"
 #include "ledger/clearing_ledger.hpp"
@@ -34,6 +35,7 @@ void falsify(Answer& answer, Amount more = 1);
 struct Manners {
   Duration delay{};           // before a request is passed on, or refused
   Duration delay_if_large{};  // on top
+  Duration distance{};        // as the gateways' links report it
   bool withholds = false;
   bool free_rides = false;  // passes nothing on, but is the first to answer what another door has passed on
   std::optional<RefusalReason> refuses;
@@ -43,12 +45,15 @@ struct Manners {
   std::function<void(ToDoor&)> misread;
 };
 
+// What doors do with those about their wait. The doors of 0.3.2 hold none.
+enum class Questions : u8 { answered_at_once, held };
+
 class FakeDoor final : public CallerLogic, public std::enable_shared_from_this<FakeDoor> {
  public:
   FakeDoor(FakeService& service, Identity identity, DoorState state);
 
   void on_caller_up(CallerId caller, const PublicKey& key) override;
-  void on_caller_down(CallerId caller) override { callers_.erase(caller); }
+  void on_caller_down(CallerId caller) override;
   void on_caller_message(CallerId caller, ToDoor message) override;
 
   // Callers are told one by one, over `spread`.
@@ -61,6 +66,8 @@ class FakeDoor final : public CallerLogic, public std::enable_shared_from_this<F
 
  private:
   void on_submit(CallerId caller, const Request& request);
+  Duration wait();
+  void on_probe(CallerId caller, const Probe& probe);
   void send_page(CallerId caller, const ReadPage& query, Time until);
 
   FakeService& service_;
@@ -69,6 +76,7 @@ class FakeDoor final : public CallerLogic, public std::enable_shared_from_this<F
   FakeRuntime runtime_;
   FakeNode node_;
   std::set<CallerId> callers_;
+  Invitations invitations_;
   std::multiset<Time> arrivals_;  // of the requests that wait to be executed
 };
 
@@ -76,7 +84,7 @@ class FakeService {
  public:
   static constexpr Amount opening_balance = 1'000'000;
 
-  explicit FakeService(Seat seats = 4, u32 gateways = 2);
+  explicit FakeService(Seat seats = 4, u32 gateways = 2, Questions questions = Questions::answered_at_once);
 
   const Cluster& cluster() const { return keys.cluster(); }
   // In place of any that the seat has, on its next host.
@@ -101,6 +109,7 @@ class FakeService {
   ClearingLedger ledger;
   std::vector<Bytes> journal;
   std::vector<Manners> manners;
+  const Questions questions;
   bool is_stalled = false;
   bool has_other_traffic = true;  // without it, there are blocks only when a test's gateways send
   Duration block_time = 4ms;
@@ -146,6 +155,7 @@ class TestGateway final : public DoorLinks {
   DoorId dial(const Address& address) override;
   void send(DoorId door, const ToDoor& message) override;
   void close(DoorId door) override;
+  Duration distance(DoorId door) const override;
 
   Gateway* operator->() {
     runtime.wake();
@@ -174,6 +184,7 @@ class TestGateway final : public DoorLinks {
   BookPayer& payer_;
   u64 keys_ = 0;
   std::map<DoorId, std::optional<ConnectionId>> connections_;  // none while a dial awaits its turn
+  std::map<DoorId, Address> addresses_;
   DoorId last_door_ = 0;
 };
 

@@ -41,7 +41,7 @@ TEST_F(OneGateway, AShortStallSendsNobodyToADoorThatIsPaused) {
   service.doors[favourites()[1]]->runtime().pause();
   stall_for(40ms);
   time_to_pay();
-  ASSERT_EQ(gateway()->router().counts().hedges, 1U);
+  ASSERT_EQ(gateway()->router().counts().races, 1U);
   run_for(100ms);
   EXPECT_LT(time_to_pay(), 10ms);
 }
@@ -50,7 +50,7 @@ TEST_F(OneGateway, AShortStallSendsNobodyToAFreeRider) {
   service.manners[favourites()[1]].free_rides = true;
   stall_for(40ms);
   time_to_pay();
-  ASSERT_EQ(gateway()->router().counts().hedges, 1U);
+  ASSERT_EQ(gateway()->router().counts().races, 1U);
   run_for(100ms);
   EXPECT_LT(time_to_pay(), 10ms);
 }

@@ -54,7 +54,7 @@ TEST_F(OneGateway, CallsShareASignatureInABacklogAndOnlyThen) {
     service.is_stalled = false;
     EXPECT_TRUE(service.scheduler.run_until([&] { return told == calls; }, 10s));
     const RouterCounts& after = gateway()->router().counts();
-    return after.requests - before.requests - (after.canaries - before.canaries);
+    return after.requests - before.requests;
   };
   EXPECT_EQ(requests_made(false), calls);
   EXPECT_LT(requests_made(true), calls / 2);
@@ -105,7 +105,7 @@ TEST_F(OneGateway, WithOnlyNewKeysItStartsWithOneRequestAndNoPage) {
   pay();
   restart();
   const RouterCounts& counts = gateway()->router().counts();
-  EXPECT_EQ(counts.requests - counts.canaries, 1U);
+  EXPECT_EQ(counts.requests, 1U);
   EXPECT_EQ(pay().id, 2U);
   EXPECT_EQ(service.page_queries, 0U);
 }

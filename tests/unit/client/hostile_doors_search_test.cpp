@@ -160,7 +160,7 @@ class World {
 // The bound for one request. A look-up and a statement take two in turn, but get no more time here.
 // `doors` are those that may stand before the honest one, of which the first f cost no exchange.
 Duration bound(std::size_t doors, std::size_t f) {
-  return 3s + static_cast<int>(f + 1) * DoorTurns::max_gap + static_cast<int>(doors - f) * 1min;
+  return 3s + static_cast<int>(f + 1) * 16s + static_cast<int>(doors - f) * 1min;
 }
 
 void search(Seat seats, u64 first_seed, u64 seeds, int earlier_payments = 0) {

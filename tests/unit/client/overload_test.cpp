@@ -1,4 +1,4 @@
-// When every door is slow, a gateway's hedges, visits and retries add little to the load.
+// When every door is slow, a gateway's races and retries add little to the load.
 
 #include "unit/client/gateway_fixture.hpp"
 
@@ -56,6 +56,38 @@ TEST_F(Overload, QueriesLearnThatHistoryIsSlow) {
   }
   for (int count = 0; count < 20; ++count) EXPECT_TRUE(read(0, 1));
   EXPECT_LT(asked, 20U * 4);
+}
+
+TEST_F(Overload, QueriesThatHistoryRefusesShareOnePause) {
+  pay();
+  int asked = 0;
+  std::ranges::fill(service.manners, Manners{.tamper = [&](FromDoor& message) {
+                      if (auto* found = std::get_if<Entries>(&message)) {
+                        found->entries.clear();
+                        ++asked;
+                      }
+                      return true;
+                    }});
+  EXPECT_FALSE(read(0, 1, 10s));
+  asked = 0;
+  for (int count = 0; count < 5; ++count) EXPECT_FALSE(read(0, 1, 3s));
+  EXPECT_EQ(asked, 5) << "each is tried once";
+  std::ranges::fill(service.manners, Manners{});
+  EXPECT_TRUE(read(0, 1, 20ms));
+}
+
+TEST_F(Overload, ABacklogOfLookUpsClearsAsFastAsHistoryAnswers) {
+  const TransferId last = pay_all(std::vector(500, Payment{0, 1, 1})).back().id;
+  service.network.weather = {.shortest_delay = 10ms, .longest_delay = 10ms};
+  std::ranges::fill(service.manners, Manners{.misread = [](ToDoor& message) {
+                      if (auto* find = std::get_if<FindVerdict>(&message)) find->journal_size = 0;
+                    }});
+  TransferId answered = 0;
+  for (TransferId id = 1; id <= last; ++id) gateway()->look_up(0, id, never, [&](auto) { ++answered; });
+  run_for(25s);
+  std::ranges::fill(service.manners, Manners{});
+  run_for(2500ms);
+  EXPECT_EQ(answered, last);
 }
 
 TEST_F(Overload, MostOfALongBacklogStaysInTheGateway) {

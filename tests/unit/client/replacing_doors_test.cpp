@@ -1,6 +1,5 @@
 // When a gateway dials, and when it does not. All times here are simulated.
 
-#include "fakes/known_bug.hpp"
 #include "unit/client/gateway_fixture.hpp"
 
 namespace keelhold::fakes {
@@ -62,9 +61,7 @@ TEST_P(ReplacingDoors, ThoseThatAllVanishSoonAfterAStallAreReplacedAsQuickly) {
   run_for(1s);
   EXPECT_LT(time_to_pay() / 1ms, 10);
   for (const Seat seat : seats_in_use()) service.doors[seat]->runtime().pause();
-  const Duration wait = time_to_pay();
-  const KnownBug known("S1520");
-  EXPECT_LT(wait / 1ms, 2000);
+  EXPECT_LT(time_to_pay() / 1ms, 2000);
 }
 
 TEST_P(ReplacingDoors, OneThatVanishesBesideAStallCostsNoDial) {
@@ -92,6 +89,15 @@ TEST_P(ReplacingDoors, ACommandGetsPastTwoFurtherSeatsInSeconds) {
   for (const Seat seat : std::span(seats).first(service.cluster().f() + 2))
     service.manners[seat].withholds = true;
   EXPECT_LT(time_to_pay() / 1ms, 8000);
+}
+
+TEST_P(ReplacingDoors, AStallCostsNoDialEitherAtAGatewayThatHasNotPaidYet) {
+  restart();
+  run_for(5s);
+  service.connections = 0;
+  stall_for(25s);
+  EXPECT_LT(time_to_pay(), 26s);
+  EXPECT_EQ(service.connections, 0U);
 }
 
 // The lie may be its replica's.

@@ -43,7 +43,28 @@ class Storms : public testing::Test {
     EXPECT_LT(waiting_, count);
   }
 
-  FakeService service{7, count};
+  // The counts of all gateways so far, for each payment.
+  double share_of(u64 RouterCounts::*count_of_one) {
+    u64 total = 0;
+    for (TestGateway& gateway : gateways) total += gateway->router().counts().*count_of_one;
+    return static_cast<double>(total) / static_cast<double>(offered_);
+  }
+
+  void expect_little_extra_work() {
+    const double sends = share_of(&RouterCounts::operations_sent);
+    const double probes = share_of(&RouterCounts::probes);
+    std::cout << fmt::format(
+        "for each payment: {:.3f} sends, {:.3f} probes, {:.3f} races, {:.3f} copies in them, {:.3f} in "
+        "trials\n",
+        sends, probes, share_of(&RouterCounts::races), share_of(&RouterCounts::hedges),
+        share_of(&RouterCounts::trial_copies));
+    EXPECT_LE(sends, 1.1);
+    EXPECT_LE(sends + probes, 1.25);
+    EXPECT_EQ(service.connections, 0U);
+  }
+
+  int surge = 1;
+  FakeService service{7, count, Questions::held};
   Trust trust{service.cluster()};
   std::deque<TestGateway> gateways;
 
@@ -56,9 +77,10 @@ class Storms : public testing::Test {
   }
 
   void keep_paying(GatewayId id) {
-    service.scheduler.after(service.scheduler.random().between(0ms, 2 * mean_gap), [this, id] {
+    service.scheduler.after(service.scheduler.random().between(0ms, 2 * mean_gap) / surge, [this, id] {
       const Payment payment{id % 2, 2, 1};
       ++waiting_;
+      ++offered_;
       EXPECT_TRUE(gateways[id].transfer({&payment, 1}, never, [this, due = service.scheduler.now()](auto) {
         --waiting_;
         longest_ = std::max(longest_, service.scheduler.now() - due);
@@ -68,6 +90,7 @@ class Storms : public testing::Test {
   }
 
   u64 spent_on_handshakes_ = 0;
+  u64 offered_ = 0;
   u64 waiting_ = 0;
   Duration longest_{};
 };
@@ -85,6 +108,29 @@ TEST_F(Storms, NorDoesAStallBesideThem) {
   run_for(15s);
   expect_calm();
   EXPECT_EQ(service.connections, 0U);
+}
+
+TEST_F(Storms, ASurgeBesideThemCostsFewCopies) {
+  run_for(12s);
+  for (const Seat seat : {0, 2}) service.manners[seat].withholds = true;
+  surge = 3;
+  run_for(4s);
+  surge = 1;
+  run_for(11s);
+  expect_calm();
+  run_for(20s);
+  expect_little_extra_work();
+}
+
+// As when hosts withhold their processors: what an answer takes changes every few seconds, by up to ten
+// times.
+TEST_F(Storms, NorDoesALatencyThatKeepsChanging) {
+  for (int span = 0; span < 20; ++span) {
+    std::ranges::fill(service.manners, Manners{.delay = service.scheduler.random().between(
+                                                   100ms, span % 2 == 0 ? 2s : 400ms)});
+    run_for(3s);
+  }
+  expect_little_extra_work();
 }
 
 }  // namespace
