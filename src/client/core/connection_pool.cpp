@@ -329,7 +329,7 @@ bool ConnectionPool::cover(Seat seat, std::span<const Seat> better, Time now) {
   for (Connection& one : connections_) {
     if (one.seat != seat || one.serves()) continue;
     // A leaving door's successor is as good as open, and waiting a little for it saves two handshakes.
-    if (is_leaving && one.state) one.promising_until = never;
+    if (is_leaving) one.promising_until = never;
     if (!is_leaving && one.promising_until == never)
       one.promising_until = now + jittered(runtime_, joining_timeout);
     if (!one.state || now < one.promising_until) return now < one.promising_until;
