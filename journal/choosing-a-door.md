@@ -1,6 +1,8 @@
 # Choosing a door: a score, a hedge, canaries and ejection
 
-Topic: The ledger and its gateways
+Topic: The ledger and its gateways (superseded)
+
+> Superseded by [Races and trials](races-and-trials.md). The attacks here are still tested.
 
 A gateway keeps a door open in two seats, on need in up to f+1, and one latency score for each. It takes no door's word about anything: a door loses its
 place when another seat does the same job better, in a hedge if it is late, or with canaries if it is only slow. The only penalty is ejection,
