@@ -167,7 +167,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [What a flooding member may cost](a-flooding-member.md) (superseded)
 - [An unknown id is never dropped](an-unknown-id-is-never-dropped.md) (superseded)
 - [An audit that cannot be misled, and does not stop the cluster](auditing.md)
-- [Choosing a door: a score, a hedge, canaries and ejection](choosing-a-door.md)
+- [Choosing a door: a score, a hedge, canaries and ejection](choosing-a-door.md) (superseded)
 - [Clearing for members: paths, clients and commands](clearing-for-members.md)
 - [Holds, returns, caps and windows](clearing-rules.md)
 - [An entry that hides each side from the other](entry-format.md)
@@ -192,6 +192,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [In an overload, gateways share signatures](overload.md)
 - [Paying a file once](pay-file.md)
 - [Payments by routing number, beside a gateway that cannot read them](payments-and-an-old-gateway.md)
+- [Races and trials: a late gateway asks, and a slow door is found with real requests](races-and-trials.md)
 - [A receipt expires](receipts-expire.md)
 - [A door can send a signed read again](replayed-reads.md)
 - [A file that is sent again gets its first answer](resent-files.md)
