@@ -28,11 +28,12 @@ Prototypes on 32 cores, one run each. Times are in ms.
 | Fixed slots of 12 ms | 7 seats, 70,000 | 24.1, 21.8 | 53, 58 |
 | Fixed slots of 8 ms | 4 seats, 110,000 | 24.7, 23.0 | 85, 129, on a busier host |
 
-So slots double from seven seats up, once the requests a second times the seats reach 245,000. Three things differ from the prototype.
+So slots double from seven seats up, once the entries a second times the seats reach 245,000. Three things differ from the prototype.
 
 - **Only batches keep to the longer slot.** The prototype stretched the measured delay, and with it the time that a hostile leader may take. Now the bound on proposals stays as it is.
   An honest leader waits for the next slot only as long as that bound has room for, so on a LAN a late batch still gets a block of its own.
-- **It counts requests that write, and not entries.** The first version counted entries. One member's payroll then doubled everybody's slots, though it is a few requests.
+- **It counts at most eight entries for each request.** The first version counted all entries, so one member's payroll doubled everybody's slots.
+  The second counted requests. But in an overload gateways put about four payments into each, so the rule could lapse just when it was needed.
 - **It goes by each process's clock, and not by the blocks' dates.** A leader may date blocks up to 5 s back, and so could make a fifth of the rate look busy.
 
 | Rejected on paper | Why |

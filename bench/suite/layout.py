@@ -8,7 +8,7 @@ import tomllib
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
-from ipaddress import collapse_addresses, ip_network
+from ipaddress import IPv4Network, collapse_addresses
 from itertools import combinations_with_replacement
 from pathlib import Path
 
@@ -77,16 +77,16 @@ class FreshCluster(TroubledCluster):  # type: ignore[misc]
 def laid_out(layout: Layout, plan: Path) -> Iterator[list[int]]:
     """For a FreshCluster. Yields the relays' pids."""
     seats = tomllib.loads(plan.read_text())["seat"]
-    networks = [list(collapse_addresses(ip_network(address) for seat in site for address in re.findall(r"127[\d.]+(?=:)", str(seats[seat]))))
-                for site in layout.sites]
+    addresses = [re.findall(r"127[\d.]+(?=:)", str([seats[seat] for seat in site])) for site in layout.sites]
+    networks = [list(collapse_addresses(map(IPv4Network, of_site))) for of_site in addresses]
     # A relay is one thread, which also does the receiver's TCP. With more than this to carry, it would make a queue of its own.
     ways: list[tuple[float, list[str]]] = []
     for (site, ones), (other, others) in combinations_with_replacement(zip(layout.sites, networks), 2):
         pairs = {pair for one in ones for two in others for pair in ((one, two), (two, one))}
         ways.append((layout.between_ms(site[0], other[0]), [f"pref 2 from {source} to {destination}" for source, destination in pairs]))
-    for seat, delay in zip(seats, layout.one_way_ms, strict=True):
-        ways += [(delay, [f"pref 3 {end} {address} ipproto tcp {side} {int(port) + 1}-{int(port) + DOOR_PORTS}"
-                          for address, port in (host.split(":") for host in seat["door_hosts"])])
+    for seat, one_way_ms in zip(seats, layout.one_way_ms, strict=True):
+        ways += [(one_way_ms, [f"pref 3 {end} {address} ipproto tcp {side} {int(port) + 1}-{int(port) + DOOR_PORTS}"
+                               for address, port in (host.split(":") for host in seat["door_hosts"])])
                  for end, side in (("to", "dport"), ("from", "sport"))]
     with ExitStack() as relays:
         pids, rules = [], []

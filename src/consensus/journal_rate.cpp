@@ -7,8 +7,11 @@ namespace {
 
 // With fewer, longer slots save CPU and still lengthen the slowest waits.
 constexpr u64 min_seats = 7;
-// Requests a second, times the seats. journal/slots-that-follow-the-load.md has the rates that were tried.
+// Entries a second, times the seats. journal/slots-that-follow-the-load.md has the rates that were tried.
 constexpr u64 busy_rate = 245'000;
+// For each request. A payroll is little work for its size. But gateways that are kept waiting put several
+// payments into one request, and that must not end the longer slots.
+constexpr u64 max_entries_counted = 8;
 constexpr Duration span = 1s;
 constexpr Duration busy_for = 3 * span + span / 2;
 
@@ -17,13 +20,13 @@ constexpr Duration busy_for = 3 * span + span / 2;
 // It counts at the first block of each of the clock's seconds, so that all processes count the same blocks.
 void JournalRate::on_header(const BlockHeader& header, Time now) {
   if (header.height <= height_) return;
-  // A payroll is few requests, and reads write nothing. A door is not sent every header.
+  // A door is not sent every header.
   const u64 blocks = header.height.value - std::exchange(height_, header.height).value;
-  requests_ += std::min(header.journal_size - std::exchange(journal_size_, header.journal_size),
-                        blocks * header.result_count);
+  entries_ += std::min(header.journal_size - std::exchange(journal_size_, header.journal_size),
+                       blocks * header.result_count * max_entries_counted);
   if (now.time_since_epoch() / span == counted_at_.time_since_epoch() / span) return;
   const Duration elapsed = std::max(now - std::exchange(counted_at_, now), span);
-  const u64 per_second = std::exchange(requests_, 0) * 1000 / static_cast<u64>(elapsed / 1ms);
+  const u64 per_second = std::exchange(entries_, 0) * 1000 / static_cast<u64>(elapsed / 1ms);
   if (seats_ >= min_seats && per_second * seats_ >= busy_rate) busy_until_ = now + busy_for;
 }
 

@@ -4,7 +4,7 @@
 
 namespace keelhold {
 
-// Tells a busy cluster by how many requests add to its journal. Every door and replica sees that in the
+// Tells a busy cluster by how fast its journal grows. Every door and replica sees that in the
 // headers, so they agree without a message. It goes by the process's own clock, since a faulty leader could
 // squeeze the blocks' dates.
 class JournalRate {
@@ -18,7 +18,7 @@ class JournalRate {
   u64 seats_;
   Height height_;
   u64 journal_size_ = 0;
-  u64 requests_ = 0;  // since the last count
+  u64 entries_ = 0;  // since the last count
   Time counted_at_;
   Time busy_until_;
 };

@@ -73,11 +73,13 @@ TEST_F(Slots, DoubleAtDoorsAndReplicasWhileTheJournalGrowsFastButGiveTheLeaderNo
   EXPECT_EQ(batch_gap(), gap);
 }
 
-TEST_F(Slots, DoubleForNoPayrollAndNoReads) {
+TEST_F(Slots, DoubleForCoalescedPaymentsButNoPayrollAndNoReads) {
   const Duration slot = ordering->lanes().slots().length();
   grow_journal(500, 2s, 1000);
   grow_journal(100'000, 2s, 0);
   EXPECT_EQ(ordering->lanes().slots().length(), slot);
+  grow_journal(10'000, 2s, 4);
+  EXPECT_EQ(ordering->lanes().slots().length(), 2 * slot);
 }
 
 TEST_F(Slots, LoneBatchesThatKeepComingShareThem) {
