@@ -42,6 +42,18 @@ So slots double from seven seats up, once the entries a second times the seats r
 | A field in the replica's news to its doors | Doors see the headers anyway, and the news is up to half a second old |
 | Longer slots for doors alone, by the number of lanes | It halves batches and results, but lanes that skip slots are not steady, so replicas would sync and summarise twice as often |
 
+As built, on a quiet machine of 32 cores, through rebuilds with a period of 20 s, for 14 s. The cores are the whole machine's, and each figure is one run.
+
+| 7 seats | p50 | p99 | Cores | MB a second to disk |
+|---|---|---|---|---|
+| 45,000 a second, without the rule | 21.2, 27.6 | 82, 105 | 25.3, 24.2 | 349, 359 |
+| With it | 23.8, 24.6 | **59, 56** | 23.4, 22.8 | 246, 253 |
+| 30,000, where it does not apply | 15.9 | 41, while the host withheld 0.7 cores | 21.6 | 259 |
+| 30,000, with a lower threshold | 16.6 | 32 | 19.0 | 237 |
+| 30,000, on 7164d066 | 12.8 | 26 | 21.4 | 258 |
+
+So the threshold stays above 30,000.
+
 In `keelhold-national`, with the rule forced on, p50 / p99 went from 51.4 / 62.4 to 54.2 / 65.0, and beside two silent seats from 64.5 / 83.6 to 68.8 / 86.1. That is the price where CPU is plentiful.
 A leader that is 26 ms late gave a p99 of 95 without the rule and 107 with it. At 30 ms it kept its place without (102), and lost it with.
 No honest leader was deposed under `hide`, or under `complain` with heavy stalls (runs of 2 to 4 s). Real clusters that were busy stayed right under `slow-leader`, `silent` and `equivocate`.
