@@ -21,7 +21,7 @@ def mailed(file, text):
 
 def test_files_saved_on_windows_or_mailed_give_the_same_result(cluster, new_gateway):
     home, file = cluster.home, cluster.home / "file"
-    assert len(keelhold("deploy", "--plan", on_windows(file, PLAN), "--dir", home / "D").stdout.splitlines()) == 30
+    assert len(keelhold("deploy", "--plan", on_windows(file, PLAN), "--dir", home / "D").stdout.splitlines()) == 31
 
     trace = cluster.shape.header() + ",,,,,\n0, 0, transfer, 0, 1, 25 \n \n,,,,,\n"
     assert cluster.json("bench", "--trace", on_windows(file, trace))["answered"] == 1

@@ -50,11 +50,11 @@ Genesis fullest_genesis() {
   fakes::Random random(2);
   Genesis genesis;
   fuzz::fill(genesis, random);
-  const Genesis sound = fakes::TestCluster().cluster().genesis();
+  const Genesis sound = fakes::TestCluster({.seats = 6}).cluster().genesis();
   genesis.seats.resize(sound.seats.size(), genesis.seats.front());
   const auto constrained = [](auto& one) {
-    return std::tie(one.operators, one.operator_threshold, one.opening, one.max_lease, one.segment_bits,
-                    one.checkpoint_blocks, one.checkpoint_operations);
+    return std::tie(one.faults, one.operators, one.operator_threshold, one.opening, one.max_lease,
+                    one.segment_bits, one.checkpoint_blocks, one.checkpoint_operations);
   };
   constrained(genesis) = constrained(sound);
   // With nothing unproved and nothing invented, the fewest sentences are needed.
