@@ -2,7 +2,7 @@
 Topic: Ordering
 
 **The problem.** No layout of 3f+1 seats survives the loss of one of three sites, or any site together with a hostile seat. And with f seats silent, every block waits for the slowest honest one.
-With n = 3f+2k+1 seats and a quorum of q = 2f+k+1, k seats may be down or slow beside f hostile ones. That is not built. This entry has what the models say of it.
+With n = 3f+2k+1 seats and a quorum of q = 2f+k+1, k seats may be down or slow beside f hostile ones. This entry has what the models say of it.
 
 **What it would gain.** These are from the simulated national setting with an earlier prototype of the leaders' debts: four sites, hosts that stall, and f seats that complain and never vote. Times are in ms.
 
@@ -33,4 +33,15 @@ It takes two calls at once, and the size that holds now has those too. The size 
 
 **What made six seats fit.** Wardens are now kept sorted. Stores leave junk out, and the first votes in ordering come in the order of the seats.
 
-**Not done.** `rollback.pml` and `batches.cpp` are written for three honest seats, and take the deep search already. Handovers and pipelines were not searched at six seats.
+**The last two models** were written for three honest seats.
+
+| Model, at six seats | States | The old threshold |
+|---|---|---|
+| Batches, one height in three views, with an old disk and then a seat down | 535,000; 677,000 with rivals in two views | A lock on two honest prepares leaves its batch on one old disk and one that is down, and ordering stops |
+| Old disks, two views | 10.8 million | Three votes decide two blocks |
+| Old disks, a power cut from which two seats stay away | 2.0 million | Not planted |
+
+`rollback.pml` with five honest seats that all restart did not finish. So only one restarts with two views, and two with a power cut, while the others save each record in one step.
+One is the case that matters, since two quorums share just one honest seat. That search still fails if votes do not wait for the witnesses. Two such seats with two views, and two heights of batches, were stopped after some minutes.
+
+**Not done.** Handovers and pipelines were not searched at six seats.

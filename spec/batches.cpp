@@ -9,14 +9,17 @@
 //
 //   AGREE      one block is decided at a height
 //   AUTHENTIC  no decided prefix executes a forged batch
-//   DURABLE    a decided prefix has its batches on f+1 honest disks, less the old ones
+//   DURABLE    a decided prefix has its batches on f+k+1 honest disks, less the old ones
 //   LIVE       a new block is executed by A, B and C within six honest leaders
 //   KEEPS      the first honest leader gets all that it proposes executed, so it is not deposed
 //
 // Taken as given: a view has one prepare certificate for each height (spec/ordering.pml), and a record that
 // two witnesses have is never forgotten (witnesses.pml). A replica gets a batch at the last moment and drops
 // it at the first.
+//
+// spare_batches.cpp has six seats, and so five honest ones. In the calm phase any one of those is down.
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
@@ -28,6 +31,11 @@
 using u8 = uint8_t;
 using u32 = uint32_t;
 using u64 = uint64_t;
+
+#ifndef SPARES
+#define SPARES 0
+#endif
+constexpr int HONEST = 3 + 2 * SPARES, QUORUM = 3 + SPARES;  // the calm phase has just a quorum
 
 enum Batch : u8 { x1 = 1, x2 = 2, y1 = 4 };
 enum Block : u8 { NONE, PLAIN, X1, X2, Y1, HANDOVER, BLOCKS };  // PLAIN names no batch of the hostile door
@@ -59,9 +67,10 @@ enum Cure {
   X(bydigest, 1)   /* rivals are kept side by side (0: the later replaces the earlier) */                  \
   X(keep,                                                                                                  \
     1) /* prepared batches stay until that height executes (0: until the view ends, unless locked here) */ \
-  X(adoptholds, 1) /* f+1 prepares do not excuse a replica from holding the batches */                     \
-  X(trustlocks, 1) /* a carried block is not authenticated again */                                        \
-  X(proof, 1)      /* the leader sends f+1 summaries with a batch (0: it goes by its own tags) */          \
+  X(adoptholds, 1)         /* f+1 prepares do not excuse a replica from holding the batches */             \
+  X(trustlocks, 1)         /* a carried block is not authenticated again */                                \
+  X(proof, 1)              /* the leader sends f+1 summaries with a batch (0: it goes by its own tags) */  \
+  X(preparers, QUORUM - 1) /* the honest prepares that make a lock */                                      \
   X(batches, x1 | x2 | y1)                                                                                 \
   X(unsigned_, 0) /* batches with a false signature, whose tags are good wherever the attacker likes */    \
   X(forged, 0)    /* batches with a false signature and no good tag */                                     \
@@ -84,7 +93,7 @@ struct Replica {
   bool operator==(const Replica&) const = default;
 };
 struct State {
-  Replica r[3];
+  Replica r[HONEST];
   u8 certificate[H][BLOCKS];  // 1 + the latest view with 2f+1 prepares
   u8 carried[H], open[H];     // what some valid NewView of this view allows
   u8 proposed[H], marked[H], decided[H];
@@ -120,14 +129,14 @@ struct Ploy {
   int leaves_out, tip, helpers;
 };
 struct Calm {
-  u8 mem[3], tagged[3], executed[3], lock[3][CALM_H], decided[CALM_H], knows[CALM_H], newest[CALM_H],
-      fresh[CALM_H];
+  u8 mem[QUORUM], tagged[QUORUM], executed[QUORUM], lock[QUORUM][CALM_H], decided[CALM_H], knows[CALM_H],
+      newest[CALM_H], fresh[CALM_H];
   int view;
   bool disagreed, talk;
 
   u8 served() const {
     u8 s = 0;
-    for (int i = 0; i < 3; ++i) s |= mem[i] | logged(decided, executed[i]);
+    for (int i = 0; i < QUORUM; ++i) s |= mem[i] | logged(decided, executed[i]);
     return s;
   }
   u8 wants(int i, int h, int block) const { return h < executed[i] ? 0 : needs(block, decided, executed[i]); }
@@ -136,16 +145,20 @@ struct Calm {
     mem[i] |= want;
     return true;
   }
-  u8 word() const { return (tagged[0] & tagged[1]) | (tagged[0] & tagged[2]) | (tagged[1] & tagged[2]); }
+  u8 word() const {
+    u8 once = 0, twice = 0;
+    for (u8 set : tagged) twice |= once & set, once |= set;
+    return twice;
+  }
   bool believes(int i, u8 want) const { return !(want & (unsigned_ | forged) & ~tagged[i] & ~word()); }
-  int least_executed() const { return std::min({executed[0], executed[1], executed[2]}); }
+  int least_executed() const { return std::ranges::min(executed); }
   bool execute_all() {
     bool any = false;
     for (bool again = true; std::exchange(again, false);)
-      for (int i = 0; i < 3; ++i) {
+      for (int i = 0; i < QUORUM; ++i) {
         const int h = executed[i];
         if (h >= CALM_H || is_closed(decided, h)) continue;
-        const bool attested = executed[(i + 1) % 3] > h && executed[(i + 2) % 3] > h;
+        const bool attested = std::ranges::count_if(executed, [&](u8 one) { return one > h; }) >= 2;
         if (!(knows[h] || attested) || !fetch(i, needs(decided[h], decided, h))) continue;
         ++executed[i], any = again = true;
       }
@@ -181,15 +194,15 @@ struct Calm {
     u8 shown[CALM_H] = {}, block[CALM_H] = {};
     if (ploy.shows == 1) std::copy_n(ploy.lock, H, shown);
     if (ploy.shows == 2) std::copy_n(newest, CALM_H, shown);
-    const u8* quorum[3] = {lock[leader]};
+    const u8* quorum[QUORUM] = {lock[leader]};
     int size = counts(leader, lock[leader]);
     if (ploy.shows && counts(leader, shown)) quorum[size++] = shown;
-    for (int k = 0; k < 2 && size < 3; ++k) {
-      const int i = (leader + 1 + (k ^ ploy.leaves_out)) % 3;
+    for (int k = 0; k < QUORUM - 1 && size < QUORUM; ++k) {
+      const int i = (leader + 1 + (k + ploy.leaves_out) % (QUORUM - 1)) % QUORUM;
       if (counts(leader, lock[i])) quorum[size++] = lock[i];
     }
-    if (size < 3) {
-      if (talk) printf("      leader %c cannot count three view changes\n", 'A' + leader);
+    if (size < QUORUM) {
+      if (talk) printf("      leader %c cannot count a quorum of view changes\n", 'A' + leader);
       return false;
     }
     int top = 0;
@@ -206,7 +219,7 @@ struct Calm {
     if (!is_closed(decided, executed[leader])) {
       if (const u8 want = needs(ploy.tip, decided, executed[leader]); want && !(want & forged)) {
         for (int k = 0; k <= ploy.helpers; ++k) {
-          const int i = (leader + k) % 3;
+          const int i = (leader + k) % QUORUM;
           if (!is_closed(decided, executed[i])) mem[i] |= want, tagged[i] |= want;
         }
         block[top] = ploy.tip, fresh[top++] = 1;
@@ -216,9 +229,9 @@ struct Calm {
     do {
       for (int h = 0; h < top; ++h) {
         int votes = 0;
-        for (int i = 0; i < 3 && block[h]; ++i) votes += prepares(i, leader, h, block[h], h < carried);
-        if (votes < 3) continue;
-        lock[0][h] = lock[1][h] = lock[2][h] = newest[h] = make_lock(view, block[h]);
+        for (int i = 0; i < QUORUM && block[h]; ++i) votes += prepares(i, leader, h, block[h], h < carried);
+        if (votes < QUORUM) continue;
+        for (u8* locks : lock) locks[h] = newest[h] = make_lock(view, block[h]);
         if (decided[h] && decided[h] != block[h]) disagreed = true;
         decided[h] = block[h], knows[h] = 1;
       }
@@ -226,7 +239,7 @@ struct Calm {
     if (talk) {
       printf("      leader %c proposes", 'A' + leader);
       for (int h = 0; h < top; ++h) printf(" %s%s", block_name[block[h]], h < carried ? "*" : "");
-      printf(" (* carried); executed %d %d %d\n", executed[0], executed[1], executed[2]);
+      printf(" (* carried); all have executed %d\n", least_executed());
     }
     return least_executed() >= top || is_closed(decided, least_executed());
   }
@@ -238,7 +251,7 @@ const char* property_name[] = {"AGREE", "AUTHENTIC", "DURABLE", "LIVE", "KEEPS"}
 int calm_once(const State& s, const Ploy& ploy, int first, int stride, bool talk) {
   Calm c{};
   c.view = s.view, c.talk = talk;
-  for (int i = 0; i < 3; ++i)
+  for (int i = 0; i < QUORUM; ++i)
     c.mem[i] = s.r[i].mem, c.tagged[i] = s.r[i].tagged, c.executed[i] = s.r[i].executed,
     std::copy_n(s.r[i].lock, H, c.lock[i]);
   for (int h = 0; h < H; ++h) {
@@ -247,11 +260,11 @@ int calm_once(const State& s, const Ploy& ploy, int first, int stride, bool talk
       if (s.certificate[h][b]) c.newest[h] = std::max(c.newest[h], make_lock(s.certificate[h][b] - 1, b));
   }
   const int broken = c.run_view(first, ploy) ? 0 : 1 << KEEPS;
-  for (int k = 1; k < 6 && !c.has_progressed(); ++k) c.run_view((first + k * stride) % 3, ploy);
+  for (int k = 1; k < 6 && !c.has_progressed(); ++k) c.run_view((first + k * stride) % QUORUM, ploy);
   return broken | (c.has_progressed() ? 0 : 1 << LIVE) | (c.disagreed ? 1 << AGREE : 0);
 }
 
-int calm(const State& s, int explain = 0) {
+int calm_among_the_first(const State& s, int explain) {
   std::vector<u8> locks[H];
   for (int h = 0; h < H; ++h) {
     locks[h] = {0};
@@ -263,7 +276,7 @@ int calm(const State& s, int explain = 0) {
     for (int helpers = 0; helpers <= (chain[tip] & unsigned_ ? 1 : 0); ++helpers) {
       if (chain[tip] & ~batches) continue;
       ploys.push_back({0, {}, 0, tip, helpers});
-      for (int out : {0, 1}) {
+      for (int out = 0; out < QUORUM - 1; ++out) {
         ploys.push_back({2, {}, out, tip, helpers});
         for (u8 a : locks[0])
           for (u8 b : locks[1]) ploys.push_back({1, {a, b}, out, tip, helpers});
@@ -271,8 +284,8 @@ int calm(const State& s, int explain = 0) {
     }
   int broken = 0;
   for (const Ploy& ploy : ploys)
-    for (int first = 0; first < 3; ++first)
-      for (int stride : {1, 2}) {
+    for (int first = 0; first < QUORUM; ++first)
+      for (int stride : {1, QUORUM - 1}) {
         const int found = calm_once(s, ploy, first, stride, false);
         if (found & explain) {
           printf("    calm: hostile view change %s [%s %s]; the door gives the leader %s\n",
@@ -285,6 +298,15 @@ int calm(const State& s, int explain = 0) {
         broken |= found;
         if (!(found >> KEEPS & 1)) break;  // one leader was enough, so the order of the rest is of no account
       }
+  return broken;
+}
+
+int calm(State s, int explain = 0) {
+  int broken = calm_among_the_first(s, explain);
+  for (int down = 0; SPARES && down < QUORUM && !(broken & explain); ++down) {
+    std::swap(s.r[down], s.r[QUORUM]);
+    broken |= calm_among_the_first(s, explain);
+  }
   return broken;
 }
 
@@ -327,6 +349,10 @@ int certified_now(const State& s, int h) {
   return NONE;
 }
 
+int count(const State& s, auto holds) {
+  return std::ranges::count_if(s.r, holds);
+}
+
 template <class Emit>
 void prepare(const State& s, u8 i, u8 h, u8 b, bool syncs, Emit emit) {
   const Replica& r = s.r[i];
@@ -346,7 +372,7 @@ void prepare(const State& s, u8 i, u8 h, u8 b, bool syncs, Emit emit) {
   t.proposed[h] = b, n.prepared |= 1 << h;
   if (wholechain) t.vouched |= chain[b] & forged;
   if (waits == MARKED && !(want & ~n.disk)) t.marked[h] = 1;
-  if (is_second) {  // two honest prepares, and the hostile seat's
+  if (is_free || count(t, [&](const Replica& one) { return one.prepared >> h & 1; }) >= preparers) {
     if (waits == MARKED && !t.marked[h]) return;
     t.certificate[h][b] = s.view + 1, t.carried[h] = t.open[h] = t.marked[h] = 0;
     for (Replica& one : t.r) one.prepared &= ~(1 << h);
@@ -356,8 +382,8 @@ void prepare(const State& s, u8 i, u8 h, u8 b, bool syncs, Emit emit) {
 
 template <class Emit>
 void successors(const State& s, Emit emit) {
-  const int old_disks = s.r[0].old + s.r[1].old + s.r[2].old;
-  for (u8 i = 0; i < 3; ++i) {
+  const int old_disks = count(s, [](const Replica& one) { return one.old; });
+  for (u8 i = 0; i < HONEST; ++i) {
     const Replica& r = s.r[i];
     for (u8 h = 0; h < static_cast<u8>(heights); ++h) {
       const u8 locked = certified_now(s, h), lock = make_lock(s.view, locked);
@@ -375,7 +401,7 @@ void successors(const State& s, Emit emit) {
       flush(n);
       n.committed |= 1 << h;
       int broken = 0;
-      if ((s.r[(i + 1) % 3].committed | s.r[(i + 2) % 3].committed) >> h & 1) {
+      if (count(t, [&](const Replica& one) { return one.committed >> h & 1; }) >= QUORUM - 1) {
         if (s.decided[h] && s.decided[h] != locked)
           broken = 1 << AGREE;
         else
@@ -415,14 +441,19 @@ void successors(const State& s, Emit emit) {
   ++t.view;
   for (int h = 0; h < H; ++h) {
     t.carried[h] = t.open[h] = t.proposed[h] = t.marked[h] = 0;
-    for (int out = 0; out < 3; ++out) {
-      const Replica &p = s.r[(out + 1) % 3], &q = s.r[(out + 2) % 3];
+    for (unsigned chosen = 0; chosen < 1U << HONEST; ++chosen) {
+      if (std::popcount(chosen) != QUORUM - 1) continue;
+      std::vector<Replica> shown;
+      for (int i = 0; i < HONEST; ++i)
+        if (chosen >> i & 1) shown.push_back(s.r[i]);
       const auto lacks = [&](const Replica& r, u8 lock) {
         return h >= r.executed && (needs(lock % 8, s.decided, r.executed) & ~r.mem);
       };
       u8 best = 0;
-      for (u8 lock : {p.lock[h], q.lock[h]})
-        if (cure != VOID || !lacks(p, lock) || !lacks(q, lock)) best = std::max(best, lock);
+      for (const Replica& p : shown)
+        if (cure != VOID ||
+            !std::ranges::all_of(shown, [&](const Replica& q) { return lacks(q, p.lock[h]); }))
+          best = std::max(best, p.lock[h]);
       if (best)
         t.carried[h] |= 1 << best % 8;
       else
@@ -449,7 +480,7 @@ int invariants(const State& s) {
       int disks = 0;
       for (const Replica& r : s.r)
         disks += r.old || ((r.disk | logged(s.decided, r.executed_on_disk)) & batch);
-      if (disks < 2) broken |= 1 << DURABLE;
+      if (disks < QUORUM - 1) broken |= 1 << DURABLE;
     }
   return broken;
 }
@@ -465,10 +496,10 @@ struct Set {
     return h;
   }
   static State sorted(State s) {
-    u64 w[3];
+    u64 w[HONEST];
     static_assert(sizeof w == sizeof s.r);
     memcpy(w, s.r, sizeof w);
-    std::sort(w, w + 3);
+    std::sort(w, w + HONEST);
     memcpy(s.r, w, sizeof w);
     return s;
   }

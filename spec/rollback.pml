@@ -6,15 +6,29 @@
  * By default there are two views and two rival blocks. With PROGRESS there is one of each, the block has a batch and
  * is executed, and from every state the power is cut and the hostile seat never comes back.
  *
+ * SPARE has six seats. With two views only the first FALLIBLE of them restart, and the others save a record in one step.
+ * With PROGRESS any one stays away after the power cut, beside the hostile one.
+ *
  * The designs that were not chosen are here too: see journal/votes-at-witnesses.md. Left out: the pipeline, epochs and leases. */
 
 #ifdef ALL_HONEST
 #define SEATS 4
+#elif defined(SPARE)
+#define SEATS 5
 #else
 #define SEATS 3
 #endif
-#define QUORUM (SEATS - 1) /* of the honest: the hostile seat says whatever is needed */
-#define WEAK_QUORUM (SEATS - 2)
+#ifndef FALLIBLE
+#define FALLIBLE SEATS
+#endif
+#if defined(SPARE) && !defined(BREAK_spares_vote)
+#define QUORUM 3 /* of the honest: the hostile seat says whatever is needed */
+#elif defined(SPARE)
+#define QUORUM 2
+#else
+#define QUORUM (SEATS - 1)
+#endif
+#define WEAK_QUORUM (SEATS == 4 -> 2 : 1)
 
 /* Records, in the order of the log. Block 0 is the transfer, and block 1 its rival. */
 #define BATCH 1
@@ -49,10 +63,18 @@ hidden Seat spare;
 #define HAS(k, message) (seat[k].said & (message) -> 1 : 0)
 #ifdef ALL_HONEST
 #define SAID(message) (HAS(0, message) + HAS(1, message) + HAS(2, message) + HAS(3, message))
+#elif defined(SPARE)
+#define SAID(message) (HAS(0, message) + HAS(1, message) + HAS(2, message) + HAS(3, message) + HAS(4, message))
 #else
 #define SAID(message) (HAS(0, message) + HAS(1, message) + HAS(2, message))
 #endif
+#ifdef SPARE
+#define ON_A_DISK(record) ((seat[0].disk | seat[1].disk | seat[2].disk | seat[3].disk | seat[4].disk) & (record))
+#define RESUMING 4
+#else
 #define ON_A_DISK(record) ((seat[0].disk | seat[1].disk | seat[2].disk) & (record))
+#define RESUMING 3
+#endif
 #define IS_DECIDED(block) (SAID(COMMIT(0, block)) >= QUORUM || SAID(COMMIT(1, block)) >= QUORUM)
 /* A NewView that shows both is refused, so this can stop the cluster for good. It is checked with TIES. */
 #define IS_TIED(view) (SAID(PREPARE(view, 0)) >= QUORUM && SAID(PREPARE(view, 1)) >= QUORUM)
@@ -164,12 +186,16 @@ inline resume() {
 
 /* Seats are alike, so they are kept sorted. UNSORTED makes a trail easier to read. */
 inline end_step() {
+  if
+  :: me >= FALLIBLE -> ME.disk = ME.memory; ME.copy = ME.memory
+  :: else
+  fi;
   speak();
 #ifndef UNSORTED
   for (i : 1 .. SEATS - 1) {
     for (j : 1 .. SEATS - 1) {
       if
-      :: KEY(j - 1) > KEY(j) || KEY(j - 1) == KEY(j) && seat[j - 1].said > seat[j].said ->
+      :: j != FALLIBLE && (KEY(j - 1) > KEY(j) || KEY(j - 1) == KEY(j) && seat[j - 1].said > seat[j].said) ->
          MOVE(spare, seat[j]); MOVE(seat[j], seat[j - 1]); MOVE(seat[j - 1], spare)
       :: else
       fi
@@ -212,7 +238,7 @@ inline attest(b) {
 #ifdef SUSPECTS
 #define MAY_RESTART !(ME.memory & ENTERED)
 #else
-#define MAY_RESTART 1
+#define MAY_RESTART (me < FALLIBLE)
 #endif
 
 /* The disk keeps the records before `lost`. ROLLBACKS limits how often that happens. */
@@ -237,14 +263,18 @@ inline roll_back(lost) {
 inline cut_the_power() {
   n = 0;
   held = 0;
-  for (me : 0 .. 2) {
+#ifdef SPARE
+  MOVE(ME, seat[4]); /* the chosen seat stays away */
+  seat[4].disk = 0;
+#endif
+  for (me : 0 .. RESUMING - 1) {
     resume();
     n = n + (ME.flags & (UNFIT | SUSPECT) -> 0 : 1);
     held = held | ME.memory
   }
   held = held & EXECUTED | (held & LOCKS(0) -> BATCH : 0);
-  assert(rollbacks > 0 || n == 3 && ON_A_DISK(held) == held); /* THREE_SEATS_RESUME */
-  assert(ON_A_DISK(held) != held || n == 3) /* AN_OLD_DISK_CATCHES_UP */
+  assert(rollbacks > 0 || n == RESUMING && ON_A_DISK(held) == held); /* THREE_SEATS_RESUME */
+  assert(ON_A_DISK(held) != held || n == RESUMING) /* AN_OLD_DISK_CATCHES_UP */
 }
 
 active proctype cluster() {
@@ -254,7 +284,9 @@ active proctype cluster() {
 #ifdef PROGRESS
       seat[i].memory = BATCH | RESERVED
 #else
-      seat[i].memory = RESERVED
+      seat[i].memory = RESERVED;
+      seat[i].disk = (i < FALLIBLE -> 0 : RESERVED);
+      seat[i].copy = seat[i].disk
 #endif
     }
     skip
@@ -265,7 +297,8 @@ active proctype cluster() {
        :: me = 0
        :: me = 1
        :: me = 2
-       :: SEATS == 4 -> me = 3
+       :: SEATS > 3 -> me = 3
+       :: SEATS > 4 -> me = 4
        fi;
        if
        :: d_step { ME.memory & ~ME.disk -> ME.disk = ME.disk | FIRST(ME.memory & ~ME.disk); end_step() }
