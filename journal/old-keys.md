@@ -56,5 +56,15 @@ With 30 million old keys, 0.7% of new ones still cost a read.
 
 A scan of all rows needs no sum for each bucket, and none of SQLite's indexes: the rows must add up to the first record's total. Damage anywhere now stops the book at the start.
 
+With a million UUIDs added to a fixture's outbox of 163 MB, three runs of each, alternately, on a busy machine:
+
+| In CPU time | Before | After |
+|---|---|---|
+| The gateway, for each payment with a new UUID, from 100 connections | 402, 385, 372 us | 203, 202, 207 us |
+| `outbox list`, the first time | 0.56, 0.47, 0.51 s | 1.82, 1.72, 1.78 s, and a file of 216 MB |
+| The same, later | As the first time | 0.05, 0.05, 0.04 s |
+
+The test that flips each byte of an outbox had killed the mutant that skips the sums. It no longer does, since a flipped bit hid keys only from SQLite's index. A test that deletes a row took its place.
+
 We expected the change to delete about 500 lines. It deleted none: the reader became shorter, and the new file's writer took its place. `BookPayer` keeps its four switches, since two are part of the C++ interface
 and rule 2 needs the others. The gain is on the paying path, and in the reader's state, which is one variant.

@@ -3,6 +3,7 @@
 #include "gateway/old_keys.hpp"
 
 #include <gmock/gmock.h>
+#include <sqlite3.h>
 
 #include <set>
 
@@ -209,6 +210,24 @@ TEST(OldOutbox, NoChangedByteHidesOrChangesAKey) {
     overwrite(file, at, good[at]);
   }
   EXPECT_GT(refusals, 500U);
+}
+
+TEST(OldOutbox, MissesAnyRowThatIsGone) {
+  const Upgraded old("stopped");
+  const fs::path copy = old.fixture.home / "outbox-5.sqlite";
+  for (const char* table : {"keys", "transfers", "pinned"}) {
+    fs::copy_file(old.outbox_of(5), copy, fs::copy_options::overwrite_existing);
+    sqlite3* database = nullptr;
+    ASSERT_EQ(sqlite3_open(copy.c_str(), &database), SQLITE_OK);
+    const std::string sql =
+        fmt::format("DELETE FROM {0} WHERE record = (SELECT max(record) FROM {0})", table);
+    EXPECT_EQ(sqlite3_exec(database, sql.c_str(), nullptr, nullptr, nullptr), SQLITE_OK);
+    EXPECT_EQ(sqlite3_changes(database), 1) << table;
+    sqlite3_close(database);
+    const auto opened = old.open(5, copy);
+    ASSERT_FALSE(opened) << table;
+    EXPECT_THAT(opened.error().message, HasSubstr("rows are missing"));
+  }
 }
 
 TEST(OldOutbox, FindsTheDamageThatTheReleaseFound) {
