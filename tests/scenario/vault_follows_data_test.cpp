@@ -100,6 +100,30 @@ TEST_F(SeparateStores, ASeatDeniesASegmentOnlyIfAllItsStoresDo) {
   for (const Seat seat : seats) machines(seat).store_of(vault_host(1)).set_unreadable({});
 }
 
+TEST_F(SeparateStores, WhatEveryStoreLacksIsCalledLost) {
+  begin_with_two_stores();
+  for (const Seat seat : seats) {
+    for (MemoryFiles* files : stores_of(machines(seat)))
+      ASSERT_TRUE(files->remove(fakes::segment_file(*files, 7).value()));
+  }
+  const auto both_know = [&](Seat seat) {
+    return std::ranges::count(status(seat).alarms, "history_lost", &Alarm::name) == 2;
+  };
+  EXPECT_TRUE(all_come_to(both_know, 30s));
+}
+
+TEST_F(SeparateStores, EachGetsACheckpointAtOnce) {
+  Plan plan = calm_plan({.vault_hosts = 3, .opening = opening}, 16min);
+  plan.shares_stores = false;
+  begin_with_segments(plan, 5);
+  const auto have_one = [&](Seat seat) {
+    return std::ranges::count_if(status(seat).vaults, [](const DiskStatus& one) {
+             return one.vault && one.vault->has_checkpoint;
+           }) == 3;
+  };
+  EXPECT_TRUE(all_come_to(have_one, 20s));
+}
+
 TEST_F(SeparateStores, TwoStoresOfASeatMakeNoSegmentSafeTwice) {
   begin_with_two_stores();
   const SegmentNumber sealed = world().sealed();
