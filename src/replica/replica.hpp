@@ -73,7 +73,7 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
   Epochs& epochs() { return pipeline_.epochs(); }
   const Epochs& epochs() const { return pipeline_.epochs(); }
   Standing standing() const;
-  Memory memory() const;
+  Eligibility eligibility() const;
   std::optional<RollCallReport> roll_call() const;
   void on_disks_are_true();
   DoorState door_state() const;

@@ -44,7 +44,7 @@ void Witnesses::start(WitnessHello hello, const std::vector<WitnessContact>& con
   has_read_ = is_first_process;
   is_sure_ = is_first_process;
   if (has_read_) write_back();
-  consider_reading_done();
+  consider_copies();
 }
 
 void Witnesses::on_contacts(const std::vector<WitnessContact>& contacts) {
@@ -62,13 +62,12 @@ void Witnesses::on_contacts(const std::vector<WitnessContact>& contacts) {
 
 void Witnesses::on_predecessors_final_copy(const Bytes& outline) {
   predecessors_final_copy_ = outline;
-  consider_reading_done();
-  consider_sure();
+  consider_copies();
 }
 
 // No vote leaves before the disk has it.
 void Witnesses::on_disks_are_true() {
-  if (!lacks_copies() || is_disk_known_old()) return;
+  if (!takes_operators_word(eligibility_of(evidence()))) return;
   runtime_.warn("goes on from its disk, by the operators' word that it is not old");
   has_read_ = true;
   become_sure();
@@ -80,11 +79,6 @@ void Witnesses::become_sure() {
   if (std::exchange(is_sure_, true)) return;
   for (Link& link : links_by_index_) link.sent_at = {};
   write_back();
-}
-
-void Witnesses::consider_sure() {
-  const auto marks = static_cast<std::size_t>(std::ranges::count(links_by_index_, true, &Link::had_mark));
-  if (has_read_ && (marks + 1 >= count() || covers_final_copy(true))) become_sure();
 }
 
 void Witnesses::enter(Link& link, Link::State state) {
@@ -103,10 +97,7 @@ void Witnesses::on_down(std::size_t index) {
 
 void Witnesses::on_message(std::size_t index, const FromWitness& message) {
   Link& link = links_by_index_.at(index);
-  std::visit(Overloaded{[&](const ShownCopy& shown) {
-                          on_shown(link, shown);
-                          consider_sure();
-                        },
+  std::visit(Overloaded{[&](const ShownCopy& shown) { on_shown(link, shown); },
                         [&](const PieceStored& stored) {
                           if (link.overdue == stored.serial) resume_writing(link);
                           on_stored(link, stored.serial);
@@ -142,30 +133,36 @@ void Witnesses::on_shown(Link& link, const ShownCopy& shown) {
   link.had_copy = link.had_copy || is_copy;
   link.had_mark = link.had_mark || (is_copy && shown.is_marked.value);
   has_news_ = has_news_ || has_news;
-  if (has_read_) {
-    if (has_news) write_back();
-    return;
-  }
-  consider_reading_done();
+  if (has_read_ && has_news) write_back();
+  consider_copies();
 }
 
-void Witnesses::consider_reading_done() {
-  if (has_read_ || final_copy_ || count() == 0) return;
-  const auto copies = static_cast<std::size_t>(std::ranges::count(links_by_index_, true, &Link::had_copy));
-  const bool have_all_answered = std::ranges::all_of(links_by_index_, &Link::has_answered);
-  // Two of four may never have been reached, and would otherwise be waited for for ever.
-  const bool are_enough =
-      copies + 1 >= count() || (copies >= WitnessLimits::write_quorum && have_all_answered);
-  has_read_ = are_enough || covers_final_copy();
-  if (has_read_) write_back();
+void Witnesses::consider_copies() {
+  const auto those_that = [&](bool Link::* have) {
+    return static_cast<std::size_t>(std::ranges::count(links_by_index_, true, have));
+  };
+  const Recall recall = recall_of({count(), those_that(&Link::has_answered), those_that(&Link::had_copy),
+                                   those_that(&Link::had_mark), recall_by_final_copy()});
+  if (!has_read_ && !final_copy_ && recall != Recall::partial) {
+    has_read_ = true;
+    write_back();
+  }
+  if (has_read_ && recall == Recall::sure) become_sure();
 }
 
 // It does not matter whether the disk has supplied the votes, or a witness.
-bool Witnesses::covers_final_copy(bool must_be_sure) const {
-  if (!predecessors_final_copy_) return false;
+Recall Witnesses::recall_by_final_copy() const {
+  if (!predecessors_final_copy_) return Recall::partial;
   const auto outline = decode<FinalOutline>(*predecessors_final_copy_);
-  if (outline && must_be_sure && !outline->is_sure) return false;
-  return outline && outline->voter == voter() && copy_.covers(outline->votes);
+  if (!outline || outline->voter != voter() || !copy_.covers(outline->votes)) return Recall::partial;
+  return outline->is_sure ? Recall::sure : Recall::unsure;
+}
+
+VoteEvidence Witnesses::evidence() const {
+  const Recall read = is_sure_ ? Recall::sure : Recall::unsure;
+  return {.recall = has_read_ ? read : Recall::partial,
+          .lacks_copies = lacks_copies(),
+          .is_refuted = is_disk_known_old()};
 }
 
 // One copy alone may lack votes that only the lost witnesses had. This process knows better, and dead hosts

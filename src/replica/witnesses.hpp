@@ -5,6 +5,7 @@
 #include "base/own_pauses.hpp"
 #include "base/runtime.hpp"
 #include "protocol/witness_messages.hpp"
+#include "replica/eligibility.hpp"
 #include "storage/vote_copy.hpp"
 
 namespace keelhold {
@@ -60,6 +61,8 @@ class Witnesses {
   bool is_ready() const { return has_read_ && !has_news_ && witnessed_serial_ >= written_back_at_; }
   bool has_read() const { return has_read_; }
   bool is_sure() const { return is_sure_; }
+  // As far as witnesses can give it.
+  VoteEvidence evidence() const;
   // Every vote's record up to this mark of the core's is witnessed.
   LogMark witnessed() const { return witnessed_mark_; }
 
@@ -111,10 +114,9 @@ class Witnesses {
 
   void enter(Link& link, Link::State state);
   void on_shown(Link& link, const ShownCopy& shown);
-  void consider_reading_done();
+  void consider_copies();
   VoterId voter() const { return {hello_.lease.terms.incarnation, hello_.first_key}; }
-  void consider_sure();
-  bool covers_final_copy(bool must_be_sure = false) const;
+  Recall recall_by_final_copy() const;
   Time consider_final_copy();
   void discount_own_pause();
   static void resume_writing(Link& link);
