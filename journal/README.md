@@ -109,6 +109,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [A failed read is not damage, and lost state is not lost votes](doubt-and-damage.md)
 - [Through lanes, or through the leader?](lanes-or-through-the-leader.md)
 - [One log, and what a sync costs](log-writes.md)
+- [One answer to "may this replica vote?"](may-this-replica-vote.md)
 - [Finding out an old disk](old-disks.md) (superseded)
 - [One debt for each leader](one-debt-for-each-leader.md)
 - [One rule for the leader](one-rule-for-the-leader.md)
