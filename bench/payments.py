@@ -108,7 +108,7 @@ def main() -> None:
             found(cluster)
             payer = gateway(KEELHOLD, cluster, "--connections", "8000")
             with payer as (_, url), gateway(KEELHOLD, cluster, "--gateway", "1") as (_, payee):
-                multiprocessing.Process(target=accept_all, args=(payee,), daemon=True).start()
+                (accepting := multiprocessing.Process(target=accept_all, args=(payee,), daemon=True)).start()
                 for kind in KINDS:
                     print(json.dumps({f"one {kind} at a time": one_by_one(cluster, url, kind, options.count)}), flush=True)
                 load = [str(word) for word in (KEELHOLD, "bench", "--dir", cluster, "--json", "--rate", options.background,
@@ -119,6 +119,7 @@ def main() -> None:
                         figures = under_load(url, kind, "--rate", str(options.rate), "--seconds", str(options.seconds),
                                              "--connections", str(options.rate // (2 if kind == "offer" else 8)))
                         print(json.dumps({kind: figures, "background_p99_ms": json.loads(others.communicate()[0])["p99_ms"]}), flush=True)
+                accepting.terminate()
         finally:
             run(KEELHOLD, "down", "--dir", cluster, "--json")
 

@@ -108,7 +108,35 @@ paths:
         required: true
         content:
           application/json:
-            schema: { $ref: "#/components/schemas/RoutedPayment" }
+            schema:
+              description: "`null` counts as absent. The `remittance` may have 420 bytes at most, and is not in the envelope."
+              type: object
+              additionalProperties: false
+              required: [debit, amount, creditor]
+              properties:
+                debit: { $ref: "#/components/schemas/Number" }
+                amount: { $ref: "#/components/schemas/Amount" }
+                creditor:
+                  type: object
+                  additionalProperties: false
+                  required: [routing, account]
+                  properties:
+                    routing: { $ref: "#/components/schemas/Routing" }
+                    account: { $ref: "#/components/schemas/CustomerAccount" }
+                    name: { oneOf: [{ $ref: "#/components/schemas/Name" }, { type: "null" }] }
+                debtor:
+                  type: [object, "null"]
+                  additionalProperties: false
+                  properties:
+                    account: { oneOf: [{ $ref: "#/components/schemas/CustomerAccount" }, { type: "null" }] }
+                    name: { oneOf: [{ $ref: "#/components/schemas/Name" }, { type: "null" }] }
+                reference: { oneOf: [{ $ref: "#/components/schemas/Reference" }, { type: "null" }] }
+                end_to_end_id: { oneOf: [{ $ref: "#/components/schemas/EndToEndId" }, { type: "null" }] }
+                remittance: { oneOf: [{ $ref: "#/components/schemas/Remittance" }, { type: "null" }] }
+                wait:
+                  description: Makes it an offer, which the payee's member has 1 to 60 seconds to accept.
+                  type: [string, "null"]
+                  pattern: "^([1-9]|[1-5][0-9]|60)$"
             example: { debit: "0", amount: "2500", creditor: { routing: "231380104", account: "0012345", name: Ada Byron } }
       responses:
         "200":
@@ -141,7 +169,25 @@ paths:
               additionalProperties: false
               required: [answers]
               properties:
-                answers: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/Answer" } }
+                answers:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items:
+                    description: "`payment` is the offer's position. Give your account that takes the money, or a code."
+                    oneOf:
+                      - type: object
+                        additionalProperties: false
+                        required: [payment, credit]
+                        properties:
+                          payment: { $ref: "#/components/schemas/Number" }
+                          credit: { $ref: "#/components/schemas/Number" }
+                      - type: object
+                        additionalProperties: false
+                        required: [payment, reject]
+                        properties:
+                          payment: { $ref: "#/components/schemas/Number" }
+                          reject: { $ref: "#/components/schemas/ReturnCode" }
             example: { answers: [{ payment: "17", credit: "4" }, { payment: "18", reject: AC01 }] }
       responses:
         "200":
@@ -790,51 +836,17 @@ components:
     Party:
       description: It travels in an envelope that only the two members can open.
       type: object
-      additionalProperties: false
       properties:
-        account: { oneOf: [{ $ref: "#/components/schemas/CustomerAccount" }, { type: "null" }] }
-        name: { oneOf: [{ $ref: "#/components/schemas/Name" }, { type: "null" }] }
+        account: { $ref: "#/components/schemas/CustomerAccount" }
+        name: { $ref: "#/components/schemas/Name" }
     Creditor:
-      description: A request needs `account`. It and `name` travel in the envelope.
+      description: Its `account` and `name` travel in the envelope.
       type: object
-      additionalProperties: false
       required: [routing]
       properties:
         routing: { $ref: "#/components/schemas/Routing" }
         account: { $ref: "#/components/schemas/CustomerAccount" }
-        name: { oneOf: [{ $ref: "#/components/schemas/Name" }, { type: "null" }] }
-    RoutedPayment:
-      description: "`null` counts as absent. The `remittance` may have 420 bytes at most, and is not in the envelope."
-      type: object
-      additionalProperties: false
-      required: [debit, amount, creditor]
-      properties:
-        debit: { $ref: "#/components/schemas/Number" }
-        amount: { $ref: "#/components/schemas/Amount" }
-        creditor: { allOf: [{ $ref: "#/components/schemas/Creditor" }, { type: object, required: [account] }] }
-        debtor: { oneOf: [{ $ref: "#/components/schemas/Party" }, { type: "null" }] }
-        reference: { oneOf: [{ $ref: "#/components/schemas/Reference" }, { type: "null" }] }
-        end_to_end_id: { oneOf: [{ $ref: "#/components/schemas/EndToEndId" }, { type: "null" }] }
-        remittance: { oneOf: [{ $ref: "#/components/schemas/Remittance" }, { type: "null" }] }
-        wait:
-          description: Makes it an offer, which the payee's member has 1 to 60 seconds to accept.
-          type: [string, "null"]
-          pattern: "^([1-9]|[1-5][0-9]|60)$"
-    Answer:
-      description: "`payment` is the offer's position. Give your account that takes the money, or a code."
-      oneOf:
-        - type: object
-          additionalProperties: false
-          required: [payment, credit]
-          properties:
-            payment: { $ref: "#/components/schemas/Number" }
-            credit: { $ref: "#/components/schemas/Number" }
-        - type: object
-          additionalProperties: false
-          required: [payment, reject]
-          properties:
-            payment: { $ref: "#/components/schemas/Number" }
-            reject: { $ref: "#/components/schemas/ReturnCode" }
+        name: { $ref: "#/components/schemas/Name" }
     Routed:
       description: A payment by routing number. Only a `settled` one has moved money. Only a look-up says `pending`, which is an offer's verdict.
       type: object

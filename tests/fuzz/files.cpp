@@ -165,6 +165,7 @@ std::vector<Bytes> state_examples() {
                                 signer.clerk_request(CloseWindow{1})};
   u64 serial = 0;
   for (const NumberedAction& action : specimens<NumberedAction>()) {
+    if (!read_action(encode(action), newest_ledger_version)) continue;  // it would spend no serial
     requests.emplace_back(signer.request(numbered_command(++serial, action)));
   }
   requests.emplace_back(signer.request(HandoverOrder{1, {1}, {2}}));
@@ -326,6 +327,7 @@ std::vector<Bytes> journal_examples() {
   clearing.execute(signer.body_request(0, body).command, &body, {}, result);
   u64 serial = 0;
   for (const NumberedAction& action : specimens<NumberedAction>()) {
+    if (!read_action(encode(action), newest_ledger_version)) continue;  // it would spend no serial
     clearing.execute(numbered_command(++serial, action));
   }
   ledger.append_written();
