@@ -26,7 +26,7 @@ from keelhold import Accept, Gateway, Party, Payment, RoutedPayment, new_key  # 
 
 KEELHOLD = PROGRAMS / "keelhold"
 ROUTING = "121042882", "231380104"
-KINDS = {"transfer": [], "payment": ["--routing", ROUTING[1]], "offer": ["--routing", ROUTING[1], "--wait", "20"]}
+KINDS: dict[str, list[str]] = {"transfer": [], "payment": ["--routing", ROUTING[1]], "offer": ["--routing", ROUTING[1], "--wait", "20"]}
 TYPESCRIPT = """
 import { Gateway, newKey } from "keelhold";
 const [gateway, kind, waits] = [new Gateway(process.argv[1]), process.argv[2], []];
