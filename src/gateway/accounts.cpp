@@ -75,8 +75,7 @@ void get_statement(const HttpRequest& request, Exchange exchange) {
   Position from = no_position;
   if (const auto& cursor = page->cursor) {
     from = parse_whole_number(cursor->substr(0, cursor->find('-'))).value_or(0);
-    if (*cursor != cursor_for(exchange.backend.cluster.id(), exchange.name.number, from) &&
-        *cursor != cursor_for(exchange.backend.old_cursor_secret, exchange.name.number, from))
+    if (*cursor != cursor_for(exchange.backend.cluster.id(), exchange.name.number, from))
       return exchange.respond(
           refusal({problems::bad_parameter, "Give as `cursor` a `next_cursor` of this account."}));
   }

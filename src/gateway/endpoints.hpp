@@ -17,7 +17,6 @@ struct Backend {
   Books& books;
   Payments& payments;
   const Cluster& cluster;
-  Digest old_cursor_secret{};  // with which this gateway tagged statements' cursors in format 1
   std::function<Time()> certificate_expiry = [] { return never; };
   std::size_t connections = 0;  // that the server takes at once
   ServiceCounts traffic;

@@ -36,7 +36,9 @@ def check_statements(old, new_gateway):
         assert statement.body["transfers"] == [one for one in was["transfers"] if int(one["position"]) < end]
     first, *rest = old.answers["statement_pages"]
     if rest and int(first["transfers"][0]["position"]) < end:
-        page = readers[12].get(f"/v1/accounts/0/statement?limit=2&cursor={first['next_cursor']}")
+        again = readers[12].get("/v1/accounts/0/statement?limit=2").body
+        assert again["transfers"] == first["transfers"]
+        page = readers[12].get(f"/v1/accounts/0/statement?limit=2&cursor={again['next_cursor']}")
         assert page.body["transfers"] == rest[0]["transfers"]
     for reader in readers.values():
         reader.stop()

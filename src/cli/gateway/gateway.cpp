@@ -127,8 +127,7 @@ Expected<> serve(const ServeOptions& options, Output& output) {
   books.start([&](const Expected<>& outcome) { started = outcome; });
   KEELHOLD_TRY(await_start(acting, books, started, options));
   const HttpServer* listening = nullptr;
-  const Digest old_cursor_secret = sha256({bytes_of("keelhold/cursor"), cluster.id(), key->seed()});
-  Service service({client.loop(), gateway, books, acting.payments, cluster, old_cursor_secret,
+  Service service({client.loop(), gateway, books, acting.payments, cluster,
                    [&] { return listening->certificate_expiry(); }, options.capacity.connections},
                   *access, options.timeout());
 
