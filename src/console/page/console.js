@@ -90,7 +90,7 @@ function health(state) {
   return voting < seats.length ? ["uneasy", "Serving, short of a seat"] : ["good", "Serving"];
 }
 
-function figures({ seats, quorum, points, journal_size, epoch, spare_seats, spare_healthy_seats }) {
+function figures({ seats, f, quorum, points, journal_size, epoch, spare_seats, spare_healthy_seats }) {
   const figure = (title, value, note) =>
     html("div", "panel", html("h2", "quiet", title), html("strong", "", value), html("p", "quiet", note));
   const { rate, p99_ms } = points.at(-1);
