@@ -6,6 +6,7 @@
 #include "cli/admin_submit.hpp"
 #include "cli/admin_windows.hpp"
 #include "cluster/plain_words.hpp"
+#include "cluster/signer.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -78,19 +79,42 @@ Action show_command(CLI::App& command) {
   return [file, directory](Output& output) { return show_file(*file, *directory, output); };
 }
 
+// The operator reads the motion before the program asks for a PIN.
+Expected<> sign_in_hsm(Motion& motion, const std::optional<Cluster>& known, const std::string& program,
+                       const fs::path& file, Output& output) {
+  show_checked(motion, known, output);
+  KEELHOLD_TRY(Output::check_written());
+  const auto signer = sign_with_program(motion, program);
+  KEELHOLD_TRY(signer);
+  KEELHOLD_TRY(store_motion(motion, file));
+  if (output.as_json) show_checked(motion, known, output);
+  output.json["operator"] = *signer;
+  output.say("Operator {} has now signed. Signatures still missing: {}.", *signer,
+             motion.missing(known ? &*known : nullptr));
+  return {};
+}
+
 Action sign_command(CLI::App& command) {
   auto file = std::make_shared<fs::path>();
   command.add_option("file", *file, "The motion, which gains the signature")->required();
   auto key_files = std::make_shared<std::vector<fs::path>>();
-  command.add_option("--key", *key_files, "An operator's key file")->required()->allow_extra_args(false);
+  command.add_option("--key", *key_files, "An operator's key file")->allow_extra_args(false);
+  auto signer = std::make_shared<std::optional<std::string>>();
+  command
+      .add_option("--signer", *signer,
+                  "For a key in an HSM: reads 64 bytes, and writes their Ed25519 signature")
+      ->type_name("PROGRAM")
+      ->excludes("--key");
   auto directory = std::make_shared<fs::path>();
   command.add_option("--dir", *directory,
                      "Sign only if the motion is for this directory's cluster, or recovers it");
-  return [file, key_files, directory](Output& output) -> Expected<> {
+  return [file, key_files, signer, directory](Output& output) -> Expected<> {
+    if (key_files->empty() && !*signer) return failure("--key or --signer is required");
     auto motion = load_motion(*file);
     KEELHOLD_TRY(motion);
     const auto known = check_against(*directory, *motion);
     KEELHOLD_TRY(known);
+    if (*signer) return sign_in_hsm(*motion, *known, **signer, *file, output);
     const auto keys = load_operator_keys(motion->cluster(), *key_files);
     KEELHOLD_TRY(keys);
     motion->sign(*keys);

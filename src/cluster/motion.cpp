@@ -82,13 +82,18 @@ Expected<> check_concerns(const Motion& motion, const Cluster& known, const fs::
       directory.string());
 }
 
+Digest Motion::subject() const {
+  return subject_of(*this);
+}
+
+void Motion::add(const OperatorSignature& signature) {
+  const auto place = std::ranges::lower_bound(signatures, signature.index, {}, &OperatorSignature::index);
+  if (place == signatures.end() || place->index != signature.index) signatures.insert(place, signature);
+}
+
 void Motion::sign(const OperatorKeys& keys) {
   const Cluster signed_for = cluster();
-  for (const auto& [index, key] : keys) {
-    const auto place = std::ranges::lower_bound(signatures, index, {}, &OperatorSignature::index);
-    if (place != signatures.end() && place->index == index) continue;
-    signatures.insert(place, {index, signed_for.sign(key, subject_of(*this))});
-  }
+  for (const auto& [index, key] : keys) add({index, signed_for.sign(key, subject())});
 }
 
 Approval Motion::approval() const {

@@ -77,6 +77,10 @@ struct Motion {
   bool is_founding() const { return std::holds_alternative<Founding>(matter); }
   // Only of a founding, an upgrade, or a list of images.
   Approval approval() const;
+  // What each operator signs.
+  Digest subject() const;
+  // Unless that operator has signed already.
+  void add(const OperatorSignature& signature);
   void sign(const OperatorKeys& keys);
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "cluster/host_names.hpp"
+#include "cluster/key_folder.hpp"
 #include "os/cluster_files.hpp"
 #include "os/random.hpp"
 #include "os/units.hpp"
@@ -27,10 +28,12 @@ std::vector<std::string> texts_of(const std::vector<Address>& addresses) {
   return texts;
 }
 
-void read_keys(ConfigTable& table, ClusterPlan& plan) {
-  plan.keys = {table.public_keys("operator_keys"), table.public_key("clerk_key"),
-               table.public_key("console_key"),
-               table.has("gateway_keys") ? table.public_keys("gateway_keys") : std::vector<PublicKey>{}};
+PlanKeys read_keys(ConfigTable& table) {
+  return {table.public_keys("operator_keys"), table.public_key("clerk_key"), table.public_key("console_key"),
+          table.has("gateway_keys") ? table.public_keys("gateway_keys") : std::vector<PublicKey>{}};
+}
+
+void count_keys(ConfigTable& table, ClusterPlan& plan) {
   const auto count = [&]<class Number>(const char* name, Number& number, const std::vector<PublicKey>& keys) {
     if (table.has(name) && number != keys.size())
       table.reject(name, fmt::format("must be {}, as many as have keys", keys.size()));
@@ -81,18 +84,29 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   if (table->has("scrub_rate")) plan.scrub_bytes_per_second = table->size("scrub_rate", 0);
   plan.shared_store = table->flag("shared_store", false);
   plan.kill_first = table->flag("kill_first", false);
-  if (table->has("operator_keys")) read_keys(*table, plan);
+  const bool has_folder = table->has("key_folder");
+  if (table->has("operator_keys")) plan.keys = read_keys(*table);
   for (ConfigTable& seat : table->tables("seat")) {
     const auto hosts = [&](const char* key) { return seat.addresses(key, resolve_address); };
     plan.seats.push_back(
         {seat.address("warden", resolve_address), hosts("replica_hosts"), hosts("vault_hosts")});
     if (seat.has("door_hosts")) plan.seats.back().door_hosts = hosts("door_hosts");
     if (seat.has("site")) plan.seats.back().site = seat.text("site");
+    if (has_folder && (plan.keys || seat.has("warden_key")))
+      return failure("{} has a key_folder, so it must name no key itself", file.string());
     if (plan.keys) plan.keys->seats.push_back(read_keys(seat, plan.seats.back()));
     if (!plan.keys && seat.has("warden_key")) {
       return failure("{} names some keys, so it must name all: add operator_keys", file.string());
     }
   }
+  if (has_folder) {
+    const std::filesystem::path folder = table->path("key_folder");
+    KEELHOLD_TRY(table->finish());
+    auto keys = load_key_folder(folder, plan.seats);
+    KEELHOLD_TRY(keys);
+    plan.keys = std::move(*keys);
+  }
+  if (plan.keys) count_keys(*table, plan);
   KEELHOLD_TRY(table->finish());
   return plan;
 }
