@@ -3,6 +3,8 @@
 set(in_package COMPONENT server EXCLUDE_FROM_ALL)
 # The program finds the images beside its own folder, as it does in the build tree.
 install(TARGETS keelhold DESTINATION lib/keelhold/bin ${in_package})
+configure_file(keelhold-container ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/keelhold-container COPYONLY)
+install(PROGRAMS keelhold-container DESTINATION lib/keelhold/bin ${in_package})
 install(DIRECTORY ${KEELHOLD_IMAGES}/ DESTINATION lib/keelhold/images USE_SOURCE_PERMISSIONS ${in_package})
 file(CREATE_LINK ../lib/keelhold/bin/keelhold ${CMAKE_CURRENT_BINARY_DIR}/keelhold SYMBOLIC)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/keelhold DESTINATION bin ${in_package})

@@ -13,6 +13,8 @@ from search import holds, search, setting
 HOSTS, WRITE, READ = setting("HOSTS", 4), setting("WRITE", 3), setting("READ", 3)
 OLD_DISKS = setting("OLD_DISKS", 1)
 RECORDS, RECYCLES = setting("RECORDS", 2), setting("RECYCLES", 2)
+# A witness's agent says only that it has a copy, and not how new that is. Two copies are then enough once all hosts answer.
+ANY_COPY = setting("ANY_COPY", 0)
 EMPTY = -1
 # With TIE=1 the last host counts twice, as in a warden's majority of an even number.
 WEIGHTS = (1,) * (HOSTS - 1) + (1 + setting("TIE", 0),)
@@ -53,7 +55,8 @@ def recycler_steps(world: World) -> Iterator[tuple[str, World]]:
         others = set(range(HOSTS)) - {host}
         if world.recycles < RECYCLES and not (world.leaving and holds("one_at_a_time")):
             yield f"host {host} is leaving", world._replace(leaving=world.leaving | {host}, recycles=world.recycles + 1)
-        if host in world.leaving and (others <= world.confirmed or not holds("the_others_have_it")):
+        have_it = all(world.held[other] != EMPTY for other in others) if ANY_COPY else others <= world.confirmed
+        if host in world.leaving and (have_it or not holds("the_others_have_it")):
             yield f"host {host} is cleared", world._replace(cleared=world.cleared | {host})
         if host in world.cleared:
             confirmed = world.confirmed - {host} if holds("forgetting_its_word") else world.confirmed
@@ -73,6 +76,8 @@ def flaw(world: World) -> str | None:
     """The power may fail in any state, and a host that is cleared may be gone by then."""
     answering = [host for host in range(HOSTS) if world.held[host] != EMPTY or not holds("only_a_record_counts")]
     if weight_of(host for host in answering if world.held[host] < world.saved) >= READ:
+        return "NOTHING_SAVED_IS_FORGOTTEN"
+    if ANY_COPY and len(answering) >= WRITE and max(world.held) < world.saved:
         return "NOTHING_SAVED_IS_FORGOTTEN"
     left = [host for host in range(HOSTS) if world.held[host] != EMPTY and host not in world.cleared]
     return "A_POWER_CUT_LEAVES_ENOUGH" if weight_of(left) < READ else None

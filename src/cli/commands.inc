@@ -40,6 +40,7 @@ KEELHOLD_COMMAND(join, "Make this machine's configuration and first disks from t
 KEELHOLD_COMMAND(provision, "Write a host's first disks in a trial, where `deploy` made every key")
 KEELHOLD_COMMAND_IN(store, store, "Test a store as a backup, seal an S3 bucket as one, or accept one that cannot be filled")
 KEELHOLD_COMMAND(warden, "Run a seat's warden")
+KEELHOLD_COMMAND(recycle, "Have a program of yours replace each of a seat's hosts after use")
 KEELHOLD_COMMAND(agent, "Run a host's agent")
 KEELHOLD_COMMAND(witness, "Keep copies of the votes of a seat's replicas, for a host's agent")
 KEELHOLD_COMMAND(supervise, "Keep a cluster's wardens and agents running on this machine")

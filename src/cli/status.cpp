@@ -1,6 +1,7 @@
 #include <csignal>
 
 #include "cli/options.hpp"
+#include "cluster/containers.hpp"
 #include "cluster/plan.hpp"
 #include "cluster/releases.hpp"
 #include "cluster/sites.hpp"
@@ -40,9 +41,11 @@ Json describe(const std::optional<Release>& release) {
 // Turns what the wardens say into JSON, which the table is then made from.
 class Describer {
  public:
-  Describer(const ClusterDirectory& directory, bool one_machine)
+  Describer(const ClusterDirectory& directory, const ClusterPlan& plan, const Genesis& genesis)
       : directory_(directory),
-        one_machine_(one_machine),
+        genesis_(genesis),
+        founded_(plan.created),
+        one_machine_(plan.one_machine),
         supervisor_(process_lock_holder(directory.supervisor_lock())) {}
 
   bool is_down() const { return one_machine_ && !supervisor_; }
@@ -104,6 +107,7 @@ class Describer {
                               {"role", keelhold::name_of(host.role)},
                               {"agent_pid", agent_pid(host)},
                               {"release", reports ? describe(status.hosts[index]->report.release) : Json()}});
+      all["hosts"].back().update(machine(seat, index));
     }
     for (const Alarm& alarm : status.alarms)
       all["alarms"].push_back({{"name", alarm.name}, {"detail", alarm.detail}});
@@ -162,10 +166,26 @@ class Describer {
     return disk.place.host < hosts.size() ? hosts[disk.place.host] : PoolHost{.name = "unknown"};
   }
 
+  // A warden of an earlier release says nothing of this, and replaces no host.
+  Json machine(const SeatSurvey& seat, std::size_t index) const {
+    const WardenSettings& settings = seat.config.settings;
+    const std::vector<HostLife>& lives = seat.status.recycling.value.lives;
+    if (index >= std::max(lives.size(), settings.hosts.size()))
+      return {{"host_key", {}}, {"host_age_s", {}}, {"host_stage", {}}};
+    HostLife life = index < lives.size() ? lives[index] : HostLife{.key = settings.hosts[index].key};
+    if (std::ranges::count(genesis_.seats[settings.seat].agents, life.key) > 0) life.made = founded_;
+    constexpr std::array stages{"fresh", "used", "cleared", "arriving"};
+    const bool has_stages = seat.status.recycling.value.is_on && index < settings.hosts.size() &&
+                            settings.hosts[index].role != Role::vault;
+    return {{"host_key", to_hex(life.key)},
+            {"host_age_s", life.made ? Json(seconds_between(*life.made, now_)) : Json()},
+            {"host_stage", has_stages ? Json(stages.at(static_cast<std::size_t>(life.stage))) : Json()}};
+  }
+
   Json disk(const SeatSurvey& seat, const DiskStatus& disk) const {
     const PoolHost host = host_of(seat, disk);
     Json all{{"incarnation", disk.incarnation.value},
-             {"pid", is_alive(disk.pid) ? Json(disk.pid) : Json()},
+             {"pid", or_null(pid_of(seat, host, disk))},
              {"variant", disk.variant},
              {"release", describe(disk.release)},
              {"layout", disk.layout != LayoutSeed{} ? Json(to_hex(disk.layout)) : Json()},
@@ -176,6 +196,7 @@ class Describer {
              {"age_s", disk.created == Time{} ? 0 : in_seconds(now_ - disk.created)},
              {"lease_left_s", disk.lease_ends ? Json(in_seconds(*disk.lease_ends - now_)) : Json()},
              {"agent_pid", agent_pid(host)}};
+    all.update(machine(seat, disk.place.host));
     if (host.role == Role::replica) all["phase"] = disk.replica ? Json(name_of(disk.replica->phase)) : Json();
     if (const auto& report = disk.replica) {
       all.update({{"view", report->view.value},
@@ -195,11 +216,20 @@ class Describer {
     return or_null(process_lock_holder(directory_.host_home(host.name) / "lock"));
   }
 
-  bool is_alive(u32 pid) const {
-    return pid != 0 && !is_down() && (!one_machine_ || ::kill(static_cast<pid_t>(pid), 0) == 0);
+  // On many machines it is as its host knows it.
+  std::optional<pid_t> pid_of(const SeatSurvey& seat, const PoolHost& host, const DiskStatus& disk) const {
+    const auto pid = static_cast<pid_t>(disk.pid);
+    if (pid <= 0 || is_down()) return {};
+    if (!one_machine_) return pid;
+    if (!is_container(seat.config.settings, host))
+      return ::kill(pid, 0) == 0 ? std::optional(pid) : std::nullopt;
+    const std::optional<pid_t> agent = process_lock_holder(directory_.host_home(host.name) / "lock");
+    return agent ? pid_outside(*agent, pid) : std::nullopt;
   }
 
   const ClusterDirectory& directory_;
+  const Genesis& genesis_;
+  Time founded_;
   bool one_machine_;
   std::optional<pid_t> supervisor_;
   Time now_ = Clock().now();
@@ -315,9 +345,9 @@ Expected<> status(const ClusterDirectory& directory, Output& output) {
   KEELHOLD_TRY(plan);
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
-  const bool is_down = Describer(directory, plan->one_machine).is_down();
+  const bool is_down = Describer(directory, *plan, cluster->genesis()).is_down();
   const Survey survey = surveyor->survey(is_down ? 0s : answer_limit);
-  output.json = Describer(directory, plan->one_machine).cluster(survey);
+  output.json = Describer(directory, *plan, cluster->genesis()).cluster(survey);
   output.json["evidence"] = evidence_in(survey, *cluster);
   const std::vector<SiteLoss> losses = site_losses(*cluster, plan->seats, diagnose(*cluster, survey.seats).missing);
   output.json["sites"] = to_json(losses);

@@ -1,4 +1,5 @@
 #include "cli/options.hpp"
+#include "cluster/containers.hpp"
 #include "cluster/deploy.hpp"
 #include "cluster/local.hpp"
 #include "cluster/survey.hpp"
@@ -25,6 +26,7 @@ struct UpOptions {
   std::optional<std::string> rebuild_period;
   std::optional<std::string> scrub_rate;
   std::optional<bool> kill_first;
+  std::optional<bool> fresh_hosts;
   bool drill = false;
   bool allow_no_sandbox = false;
   bool detach = false;
@@ -70,6 +72,7 @@ Expected<ClusterPlan> apply(const UpOptions& options, ClusterPlan plan) {
     plan.seats = std::move(*drawn);
     // Either door host can then carry all of its seat's doors.
     plan.door_bays = std::max<Bay>(plan.doors, 1);
+    if (options.fresh_hosts.value_or(false)) add_spare_door_hosts(plan);
   }
   Opening& opening = plan.opening;
   opening = {options.accounts.value_or(opening.accounts), options.gateways.value_or(opening.gateways),
@@ -179,8 +182,9 @@ Expected<> up(const UpOptions& options, Output& output) {
   const auto plan = is_new ? create(options, directory, output) : reopen(options, directory);
   KEELHOLD_TRY(plan);
   HeldSignals interruptions{SIGINT, SIGTERM};
-  const auto supervisor =
-      start_local(*plan, directory, {.detach = options.detach, .await_history = is_new}, interruptions);
+  const auto supervisor = start_local(
+      *plan, directory,
+      {.detach = options.detach, .await_history = is_new, .fresh_hosts = options.fresh_hosts}, interruptions);
   KEELHOLD_TRY(supervisor);
   *reservation = {};
   KEELHOLD_TRY(warn_of_missing_sandbox(directory));
@@ -230,6 +234,10 @@ Action up_command(CLI::App& command) {
   // compare. The figures are at WardenSettings::kill_first, and in journal/successor-first.md.
   command.add_flag("--kill-first,!--successor-first", options->kill_first,
                    "Kill a replica before its successor starts, for comparison");
+  // Shows a new machine for each rebuild. Off, because containers on one machine share its kernel, and cost
+  // CPU time to make; turn it on to try `keelhold recycle`. See journal/a-fresh-host-for-every-rebuild.md.
+  command.add_flag("--fresh-hosts,!--no-fresh-hosts", options->fresh_hosts,
+                   "Run each replica and door host in a container, which is replaced after use");
   command.add_option("--images", options->images, "Approve the variants in this directory (the build's)");
   // Lets `attack` take seats over. Off, because these images have a back door; turn it on only for a drill.
   // No gain was measured. See ClusterPlan::drill, and journal/attacks-that-won.md.

@@ -268,6 +268,25 @@ Expected<std::vector<WardenConfig>> configure_seats(const Cluster& cluster, cons
   return seats;
 }
 
+AgentConfig first_agent_config(const ClusterPlan& plan, const WardenConfig& config, HostId index,
+                               const ClusterDirectory& directory) {
+  const PoolHost& host = config.settings.hosts[index];
+  const fs::path home = directory.host_home(host.name);
+  AgentConfig agent{host.name,
+                    config.settings.seat,
+                    host.role,
+                    host.bays,
+                    config.agents[index].address,
+                    directory.genesis().lexically_relative(home),
+                    directory.images().lexically_relative(home),
+                    plan.allow_no_sandbox,
+                    host.role == Role::door ? door_limits : ResourceLimits{},
+                    {.drill = plan.drill}};
+  if (host.witness != witness_address_beside(agent.listen)) agent.witness_listen = host.witness;
+  if (host.role == Role::vault) agent.store = directory.store(agent.seat).lexically_relative(home);
+  return agent;
+}
+
 Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config,
                       const ClusterDirectory& directory) {
   const WardenSettings& settings = config.settings;
@@ -276,17 +295,7 @@ Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config,
     const PoolHost& host = settings.hosts[index];
     const fs::path home = directory.host_home(host.name);
     if (!fs::exists(home / "key") || fs::exists(directory.agent_config(host.name))) continue;
-    AgentConfig agent{host.name,
-                      settings.seat,
-                      host.role,
-                      host.bays,
-                      config.agents[index].address,
-                      directory.genesis().lexically_relative(home),
-                      directory.images().lexically_relative(home),
-                      plan.allow_no_sandbox,
-                      host.role == Role::door ? door_limits : ResourceLimits{},
-                      {.drill = plan.drill}};
-    if (host.role == Role::vault) agent.store = directory.store(settings.seat).lexically_relative(home);
+    const AgentConfig agent = first_agent_config(plan, config, static_cast<HostId>(index), directory);
     KEELHOLD_TRY(store_file(directory.agent_config(host.name), bytes_of(to_toml(agent)), Readers::everyone));
     fs::permissions(home, fs::perms::owner_all);
   }

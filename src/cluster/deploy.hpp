@@ -2,6 +2,7 @@
 
 #include "cluster/motion.hpp"
 #include "cluster/plan.hpp"
+#include "host/config.hpp"
 
 namespace keelhold {
 
@@ -22,6 +23,10 @@ Expected<Motion> deploy(ClusterPlan plan, const std::optional<std::filesystem::p
 // Each seat's configuration. Fails unless the plan is sound, and says the same as the genesis file.
 Expected<std::vector<WardenConfig>> configure_seats(const Cluster& cluster, const ClusterPlan& plan,
                                                     const PublicKey& console);
+
+// Before the host's owner has changed anything.
+AgentConfig first_agent_config(const ClusterPlan& plan, const WardenConfig& config, HostId index,
+                               const ClusterDirectory& directory);
 
 // Writes the seat's warden.toml, and any missing agent.toml of its hosts whose keys are in `directory`.
 Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config, const ClusterDirectory& directory);

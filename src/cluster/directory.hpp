@@ -42,6 +42,11 @@ class ClusterDirectory {
   Path operator_key(std::size_t index) const { return keys() / fmt::format("operator-{}", index); }
   Path clerk_key() const { return keys() / "clerk"; }
   Path console_key() const { return keys() / "console"; }
+  Path recycler_key() const { return keys() / "recycler"; }
+
+  // Beside `keelhold recycle`. A template is the agent.toml that each new machine of that name gets.
+  Path recycler_home(Seat seat) const { return root_ / "recycling" / fmt::format("seat{}", seat); }
+  Path agent_template(const std::string& name) const { return root_ / "templates" / (name + ".toml"); }
 
   // One machine's each. Both kinds of home hold a `key` and a `lock`.
   Path wardens() const { return root_ / "wardens"; }

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <thread>
 
+#include "cluster/containers.hpp"
 #include "cluster/deploy.hpp"
 #include "cluster/provision.hpp"
 #include "net/sockets.hpp"
@@ -202,6 +203,7 @@ Expected<ProcessHandle> start_local(const ClusterPlan& plan, const ClusterDirect
   const auto claim = claim_addresses(directory);
   KEELHOLD_TRY(claim);
   KEELHOLD_TRY(reschedule(plan, directory));
+  KEELHOLD_TRY(configure_recycling(plan, directory, options.fresh_hosts));
   fs::create_directories(directory.logs());
   const fs::path log_path = directory.logs() / "supervisor.log";
   const Descriptor log(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));

@@ -21,6 +21,7 @@ Expected<> create_local(const ClusterPlan& plan, const std::filesystem::path& im
 struct StartOptions {
   bool detach = false;         // otherwise the cluster dies with the caller
   bool await_history = false;  // gives the vaults some time to verify what they hold
+  std::optional<bool> fresh_hosts;  // otherwise as at the last start
 };
 
 // Returns the supervisor once the cluster serves. If it does not, or a signal comes, nothing is left running.

@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "cluster/bounded_log.hpp"
+#include "cluster/containers.hpp"
 #include "cluster/signals.hpp"
 #include "os/private_files.hpp"
 #include "os/process_lock.hpp"
@@ -18,8 +19,8 @@ constexpr Duration restart_delay = 100ms;  // systemd's
 constexpr Duration shortest_restart_gap = 500ms;
 
 struct Service {
-  std::string command;
-  std::filesystem::path config;
+  std::string name;
+  std::vector<std::string> arguments;  // from the program's path on
   BoundedLog& log;
   pid_t pid = 0;
   Time next_start;
@@ -32,9 +33,25 @@ class Supervisor {
     KEELHOLD_TRY(pipe);
     BoundedLog& log = logs_.emplace_back(loop_, directory.logs() / fmt::format("seat{}.log", settings.seat),
                                          std::move(*pipe));
-    for (const PoolHost& host : settings.hosts)
-      services_.push_back({"agent", directory.agent_config(host.name), log});
-    services_.push_back({"warden", directory.warden_config(settings.seat), log});
+    const std::string container = program_beside(container_program);
+    for (const PoolHost& host : settings.hosts) {
+      services_.push_back(
+          {"agent of " + host.name,
+           is_container(settings, host)
+               ? std::vector<std::string>{container, "--run", directory.host_home(host.name)}
+               : std::vector<std::string>{program_, "agent", "--config", directory.agent_config(host.name)},
+           log});
+    }
+    const std::string seat = std::to_string(settings.seat);
+    services_.push_back({"warden of seat" + seat,
+                         {program_, "warden", "--config", directory.warden_config(settings.seat)},
+                         log});
+    if (!settings.fresh_hosts) return {};
+    services_.push_back(
+        {"recycler of seat" + seat,
+         {"/usr/bin/env", "KEELHOLD_CONTAINERS=" + directory.root().string(), program_, "recycle", "--dir",
+          directory.root(), "--seat", seat, "--exec", container, "--timeout", "1m"},
+         log});
     return {};
   }
 
@@ -57,8 +74,7 @@ class Supervisor {
 
   void start(Service& service) {
     service.next_start = loop_.now() + shortest_restart_gap;
-    const auto started = spawn(
-        {program_, {program_, service.command, "--config", service.config}, {-1, -1, service.log.input()}});
+    const auto started = spawn({service.arguments.front(), service.arguments, {-1, -1, service.log.input()}});
     if (!started) return service.log.append(started.error().message + '\n');
     service.pid = started->pid();
   }
@@ -81,9 +97,8 @@ class Supervisor {
     service->pid = 0;
     service->next_start = std::max(service->next_start, loop_.now() + restart_delay);
     if (stopping_) return;
-    service->log.append(fmt::format("supervisor: the {} of {} ended ({} {}), and will be started again\n",
-                                    service->command, service->config.parent_path().filename().string(),
-                                    WIFEXITED(status) ? "exit status" : "signal",
+    service->log.append(fmt::format("supervisor: the {} ended ({} {}), and will be started again\n",
+                                    service->name, WIFEXITED(status) ? "exit status" : "signal",
                                     WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status)));
   }
 

@@ -76,6 +76,10 @@ inline constexpr AlarmKind alarm_kinds[] = {
     {"images_ignored", AlarmSeverity::ticket, "A host does not use the list of images that it was given"},
     {"too_few_variants", AlarmSeverity::ticket, "A host has fewer than two approved variants"},
 
+    // Fresh hosts
+    {"recycling_failed", AlarmSeverity::ticket, "The operators' program has not made a new host that works"},
+    {"recycling_late", AlarmSeverity::ticket, "A used host has not been replaced"},
+
     // History
     {"transfers_refused", AlarmSeverity::page_if_many, "The replica has no room for more unsafe history"},
     {"history_lost", AlarmSeverity::page_if_many, "Some entries are intact in no store"},

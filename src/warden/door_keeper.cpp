@@ -168,11 +168,12 @@ void DoorKeeper::start(u16 door) {
 }
 
 // Where this door has not failed, or did longest ago; then where the seat keeps a door at an address in the
-// genesis file; then not beside its predecessor; then on the host with the fewest doors. While it insists on
-// moving, failures only decide between hosts that are alike in the next two.
+// genesis file; then not beside its predecessor; then on a new machine; then on the host with the fewest
+// doors; then on the oldest, so that none stays for ever. While it insists on moving, failures only decide
+// between hosts that are alike in the next two.
 std::optional<Place> DoorKeeper::fresh_place(u16 door) const {
   std::optional<Place> best;
-  std::tuple<std::ptrdiff_t, bool, bool, std::ptrdiff_t, std::ptrdiff_t> best_rank;
+  std::tuple<std::ptrdiff_t, bool, bool, std::ptrdiff_t, bool, std::ptrdiff_t, std::optional<Time>> best_rank;
   const bool another_is_found = std::ranges::any_of(state_.doors.bays, [&](const DoorBay& bay) {
     return bay.door != door && is_found(bay) && processes_of(bay.door).back() == &bay;
   });
@@ -185,10 +186,10 @@ std::optional<Place> DoorKeeper::fresh_place(u16 door) const {
     };
     const auto is_predecessor = [&](const DoorBay& bay) { return is_here(bay) && bay.door == door; };
     const std::ptrdiff_t failed_lately = failed_on.end() - std::ranges::find(failed_on, host);
-    const std::tuple rank(insists_on_moving(door) ? 0 : failed_lately,
-                          !another_is_found && !is_in_genesis(*place),
-                          std::ranges::any_of(state_.doors.bays, is_predecessor), failed_lately,
-                          std::ranges::count_if(state_.doors.bays, is_here));
+    const std::tuple rank(
+        insists_on_moving(door) ? 0 : failed_lately, !another_is_found && !is_in_genesis(*place),
+        std::ranges::any_of(state_.doors.bays, is_predecessor), failed_lately, pool_.is_stale(host),
+        std::ranges::count_if(state_.doors.bays, is_here), pool_.made(host));
     if (best && rank >= best_rank) continue;
     best = place;
     best_rank = rank;

@@ -69,11 +69,12 @@ void allow_for_slow_start(Disk& disk, const ProcessReport& process) {
   if (process.silent_for > length / 2) disk.least_lease = std::max(disk.least_lease, 2 * length);
 }
 
-std::vector<WitnessContact> witness_contacts(const WardenSettings& settings) {
+std::vector<WitnessContact> witness_contacts(const WardenSettings& settings, const WardenState& state) {
   std::vector<WitnessContact> contacts;
   for (HostId host = 0; host < static_cast<HostId>(settings.hosts.size()); ++host) {
     const PoolHost& machine = settings.hosts[host];
-    if (machine.role != Role::door) contacts.push_back({host, machine.witness, machine.key});
+    if (machine.role != Role::door)
+      contacts.push_back({host, machine.witness, state.life_of(settings, host).key});
   }
   return contacts;
 }
@@ -296,7 +297,7 @@ bool Pool::is_used(Place place) const {
 }
 
 std::optional<Place> Pool::free_place(HostId host, Role role) const {
-  if (settings_.hosts[host].role != role || variants(host).empty()) return {};
+  if (settings_.hosts[host].role != role || variants(host).empty() || is_away(host)) return {};
   if (std::ranges::count(state_.unsurveyed, host) > 0) return {};
   for (Place place{host, 0}; place.bay < settings_.hosts[host].bays; ++place.bay) {
     const BayReport* report = bay(place);
@@ -326,13 +327,14 @@ std::string Pool::variant_after(HostId host, const std::string& last, const std:
 }
 
 bool Pool::has_witness(HostId host) const {
-  if (host >= hosts_.size()) return false;
+  if (host >= hosts_.size() || is_away(host)) return false;
   const AgentReport* said = report(host);
   return settings_.hosts[host].role != Role::door && said != nullptr && said->witness.trouble.empty();
 }
 
 // A replica resumes with at most one of its witnesses down, so it gets a fourth only if that one serves.
 // Spare replica hosts come before vault hosts, whose disks are busy, and the next successor's comes last.
+// The incumbent's host is a last resort if it will be destroyed after the handover.
 std::vector<HostId> Pool::choose_witnesses(HostId own) const {
   const std::size_t count = settings_.hosts.size();
   std::vector<HostId> chosen;
@@ -340,12 +342,16 @@ std::vector<HostId> Pool::choose_witnesses(HostId own) const {
     if (host != own && settings_.hosts[host].role != Role::door) chosen.push_back(host);
   }
   const auto misses = [&, now = runtime_.now()](HostId host) { return unreached_.misses(own, host, now); };
+  const auto will_go = [&, incumbent = state_.replica(state_.seated)](HostId host) {
+    return settings_.fresh_hosts && incumbent != nullptr && incumbent->disk.place.host == host;
+  };
   std::ranges::sort(chosen, {}, [&](HostId host) {
-    return std::tuple(!has_witness(host), misses(host), settings_.hosts[host].role != Role::replica,
-                      (own + count - host) % count);
+    return std::tuple(!has_witness(host), misses(host), will_go(host),
+                      settings_.hosts[host].role != Role::replica, (own + count - host) % count);
   });
-  const auto serving = std::ranges::count_if(
-      chosen, [&](HostId host) { return has_witness(host) && !misses(host).from_any_host; });
+  const auto serving = std::ranges::count_if(chosen, [&](HostId host) {
+    return has_witness(host) && !misses(host).from_any_host && !will_go(host);
+  });
   const auto wanted =
       std::clamp<std::size_t>(serving, WitnessLimits::write_quorum + 1, WitnessLimits::max_witnesses);
   chosen.resize(std::min(chosen.size(), wanted));
@@ -446,7 +452,8 @@ void Pool::send_orders(WardenLinks& links) {
     } else if (disk.grant && report->process && !report->process->granted) {
       Grant grant = *disk.grant;
       grant.added_hosts = clocks_.added_hosts();
-      if (grant.lease.terms.role == Role::replica) grant.witness_contacts = witness_contacts(settings_);
+      if (grant.lease.terms.role == Role::replica)
+        grant.witness_contacts = witness_contacts(settings_, state_);
       send(disk, Relay{disk.place.bay, disk.order.serial, std::move(grant)}, links);
     }
   });
@@ -475,7 +482,7 @@ void Pool::send_confirmation(const Disk& disk, WardenLinks& links) {
 void Pool::send_witness_contacts(const Disk& disk, WardenLinks& links) {
   const ReplicaReport* said = replica_report(disk);
   if (said == nullptr) return;
-  const WitnessContacts present{witness_contacts(settings_)};
+  const WitnessContacts present{witness_contacts(settings_, state_)};
   const auto is_outdated = [&](const WitnessStatus& known) {
     const auto found = std::ranges::find(present.contacts, known.contact.host, &WitnessContact::host);
     return found != present.contacts.end() && *found != known.contact;
@@ -532,7 +539,8 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
                                     name, describe_flood_source(*source))});
     }
   }
-  raise_for_hosts("host_silent", "the agent does not answer", [&](HostId host) { return is_silent(host); });
+  raise_for_hosts("host_silent", "the agent does not answer",
+                  [&](HostId host) { return is_silent(host) && !is_away(host); });
   for (HostId host = 0; host < static_cast<HostId>(hosts_.size()); ++host) {
     const std::optional<HostStatus> known = status(host);
     if (!known || !clocks_.confirms(runtime_.now())) continue;

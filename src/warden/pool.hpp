@@ -40,6 +40,8 @@ class Pool {
        const ClockCheck& clocks, WardenState& state);
 
   void on_report(HostId host, AgentReport report);
+  // Another machine has taken that host's place.
+  void forget(HostId host) { hosts_[host] = {{}, runtime_.now()}; }
   // At the start of each of the warden's polls.
   void discount_own_pause();
 
@@ -61,6 +63,9 @@ class Pool {
   bool is_used(Place place) const;
   // An empty bay that the state has no use for, on a host that answers and can start something.
   std::optional<Place> free_place(HostId host, Role role) const;
+  // A process has run there since the machine was made, as far as Recycling keeps track.
+  bool is_stale(HostId host) const { return state_.life_of(settings_, host).stage == HostStage::used; }
+  std::optional<Time> made(HostId host) const { return state_.life_of(settings_, host).made; }
   // Empty unless the host answers.
   std::span<const std::string> variants(HostId host) const;
   // It has been silent for that long, or answers and can start nothing.
@@ -116,6 +121,7 @@ class Pool {
   void count_crashes(HostId host);
   std::string counterpart_variant(const Disk& disk) const;
   bool is_silent(HostId host) const;
+  bool is_away(HostId host) const { return state_.life_of(settings_, host).is_away(); }
   const BayReport* bay(Place place) const;
   const ProcessReport* process(const Disk& disk) const;
   Condition condition_after_start(const Disk& disk, const BayReport& bay) const;

@@ -601,20 +601,22 @@ void ReplicaKeeper::check_claim_of_standstill() {
   test_read_asked_ = now;
 }
 
-// Round the pool in turn, so that a host rests as long as it can. A replica that serves gateways itself goes
-// where a new gateway finds it, unless a successor has just failed.
+// Round the pool in turn, so that a host rests as long as it can, and to a new machine if there is one. A
+// replica that serves gateways itself goes where a new gateway finds it, unless a successor has just failed.
 std::optional<Place> ReplicaKeeper::fresh_place() const {
   const ReplicaDisk* incumbent = state_.replica(state_.seated);
   const bool may_hide = charter_.has_doors() || (state_.rebuild && state_.rebuild->failures > 0);
-  std::optional<Place> hidden;
+  const auto rank = [&](Place place) {
+    return std::pair(!may_hide && !is_in_genesis(place), pool_.is_stale(place.host));
+  };
+  std::optional<Place> best;
   for (std::size_t step = 1; step <= settings_.hosts.size(); ++step) {
     const auto host = static_cast<HostId>((state_.last_host + step) % settings_.hosts.size());
     if (incumbent != nullptr && incumbent->disk.place.host == host) continue;
     const auto place = pool_.free_place(host, Role::replica);
-    if (place && (may_hide || is_in_genesis(*place))) return place;
-    if (!hidden) hidden = place;
+    if (place && (!best || rank(*place) < rank(*best))) best = place;
   }
-  return hidden;
+  return best;
 }
 
 Time ReplicaKeeper::next_turn(const Disk& incumbent) const {

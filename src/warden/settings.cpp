@@ -57,6 +57,20 @@ Expected<> check_doors(const SeatCharter& charter, const WardenSettings& setting
   return {};
 }
 
+// A host may be away for long, and the others must then be a whole pool.
+Expected<> check_spare_hosts(const WardenSettings& settings) {
+  if (!settings.fresh_hosts) return {};
+  if (hosts_of(settings, Role::replica).size() <= fewest_replica_hosts) {
+    return failure("seat {} needs at least {} replica hosts to have one replaced", settings.seat,
+                   fewest_replica_hosts + 1);
+  }
+  if (settings.doors > 0 && hosts_of(settings, Role::door).size() < settings.doors + 2U) {
+    return failure("seat {} needs at least {} door hosts to have one replaced: two more than its doors",
+                   settings.seat, settings.doors + 2);
+  }
+  return {};
+}
+
 }  // namespace
 
 HostAddresses PoolHost::addresses_of(Bay bay) const {
@@ -118,6 +132,7 @@ Expected<> check_settings(const Cluster& cluster, const WardenSettings& settings
     return failure("the rebuild period must be longer than the genesis file's gap between handovers");
   }
   KEELHOLD_TRY(check_doors(genesis.seats[settings.seat], settings));
+  KEELHOLD_TRY(check_spare_hosts(settings));
   return check_pool(settings);
 }
 

@@ -50,6 +50,11 @@ struct WardenSettings {
 
   u16 doors = 0;  // how many to keep running on the door hosts
 
+  // Each replica and door host is replaced after use, so whoever has escaped a sandbox loses that host too.
+  // It is off because only the operators can make machines. Turn it on, with `recycler_key`, wherever a
+  // program can. See Recycling, and journal/a-fresh-host-for-every-rebuild.md.
+  bool fresh_hosts = false;
+
   // Where the first incarnation's disk, and the first history, are put before the warden ever runs.
   Place first_replica_place() const;
   HostId first_vault_host() const;

@@ -53,6 +53,15 @@ ReplicaDisk* WardenState::replica(Incarnation incarnation) {
   return const_cast<ReplicaDisk*>(std::as_const(*this).replica(incarnation));
 }
 
+HostLife WardenState::life_of(const WardenSettings& settings, HostId host) const {
+  const PublicKey& named = settings.hosts[host].key;
+  HostLife life = lives.value && host < lives.value->size() ? (*lives.value)[host] : HostLife{};
+  if (named != life.configured_key && named != life.key) life = {.key = named};
+  life.configured_key = named;
+  if (life.is_away() && !settings.fresh_hosts) life.stage = HostStage::used;
+  return life;
+}
+
 void WardenState::note_own_bay(Place place) {
   if (std::ranges::count(own_bays, place) == 0) own_bays.push_back(place);
 }
@@ -70,6 +79,10 @@ void WardenState::forget_future(Time now) {
   for (ReplicaDisk& one : replicas) limit(one.passed_at);
   for (Time& crash : crashes.latest) limit(crash);
   if (announced) limit(*announced);
+  for (HostLife& life : lives.value ? std::span(*lives.value) : std::span<HostLife>()) {
+    if (life.made) limit(*life.made);
+    if (life.spent) limit(*life.spent);
+  }
   if (!rebuild) return;
   limit(rebuild->since);
   limit(rebuild->last_start);

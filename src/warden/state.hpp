@@ -3,6 +3,8 @@
 // All that a warden must not forget. Whatever it sends follows from this.
 
 #include "base/files.hpp"
+#include "base/versioned.hpp"
+#include "warden/host_life.hpp"
 #include "warden/settings.hpp"
 
 namespace keelhold {
@@ -168,6 +170,11 @@ struct WardenState {
   // It has signed a lease that started in the future, when most seats' clocks were ahead together. No such
   // lease is live after this.
   std::optional<Time> postdated_until;
+
+  // By HostId, from when the seat first has fresh hosts. See Recycling.
+  Appended<std::vector<HostLife>> lives;
+
+  HostLife life_of(const WardenSettings& settings, HostId host) const;
 
   ReplicaDisk* replica(Incarnation incarnation);
   const ReplicaDisk* replica(Incarnation incarnation) const;

@@ -45,11 +45,15 @@ class StateStore {
 
   // True if the state has been replaced by the record's. That happens only before any has been witnessed.
   bool on_report(HostId host, const WardenRecord& record);
+  // Another machine has taken that host's place.
+  void forget(HostId host) { witnesses_[host] = {.counts = witnesses_[host].counts}; }
   // Takes the next step towards saving the state as it stands.
   void poll();
 
   // The state as it stands is saved.
   bool is_saved() const { return is_witnessed_ && encode(state_) == written_; }
+  // That agent has recorded the last state that was written.
+  bool is_held_by(HostId host) const { return holds_record(witnesses_[host]); }
   // The latest that is known to be saved. Nothing, for a while after a start.
   const std::optional<WardenState>& saved() const { return saved_; }
   // Why the warden cannot go on in this run, if it cannot.

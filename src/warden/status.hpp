@@ -3,6 +3,7 @@
 // What a warden tells operators. Nothing acts on it.
 
 #include "warden/alarms.hpp"
+#include "warden/host_life.hpp"
 #include "warden/settings.hpp"
 
 namespace keelhold {
@@ -79,6 +80,7 @@ struct WardenStatus {
   Usage usage;
   std::vector<std::optional<HostStatus>> hosts;  // by HostId; nothing for one that is silent
   Release release;
+  Since<5, RecyclingStatus> recycling;
 };
 
 }  // namespace keelhold

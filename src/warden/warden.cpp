@@ -8,6 +8,7 @@
 #include "warden/fork_check.hpp"
 #include "warden/inheritance.hpp"
 #include "warden/predecessor_reader.hpp"
+#include "warden/recycling.hpp"
 #include "warden/replica_keeper.hpp"
 #include "warden/state_store.hpp"
 #include "warden/vault_keeper.hpp"
@@ -100,6 +101,18 @@ struct Warden::Parts {
   DoorKeeper doors{cluster, settings, runtime, state, pool, watch};
   Inheritance inheritance{cluster, settings, runtime, state, pool, watch};
   ForkCheck fork_check{cluster, settings, key, runtime, state, pool, watch};
+  Recycling recycling{cluster, settings, runtime, state, pool, watch, store};
+  std::vector<PublicKey> host_keys = std::vector<PublicKey>(settings.hosts.size());
+
+  // After anything that may have changed a host's key. What the old machine said does not hold for the new.
+  void follow_host_keys() {
+    for (HostId host = 0; host < static_cast<HostId>(host_keys.size()); ++host) {
+      const PublicKey present = state.life_of(settings, host).key;
+      if (std::exchange(host_keys[host], present) == present) continue;
+      pool.forget(host);
+      store.forget(host);
+    }
+  }
 
   Expected<> check_still_appointed() {
     if (store.obstacle()) return tl::unexpected(*store.obstacle());
@@ -249,6 +262,14 @@ Expected<> format_later_warden(const WardenSettings& settings, Term term, const 
       .last_incarnation = start_of_term(term)};
   for (HostId host = 0; host < static_cast<HostId>(settings.hosts.size()); ++host)
     state.unsurveyed.push_back(host);
+  if (const auto last = load_state(settings, files); last && last->lives.value) {
+    state.lives = last->lives;
+    // A thief of the last warden's key may have started processes anywhere.
+    for (HostId host = 0; host < static_cast<HostId>(state.lives.value->size()); ++host) {
+      HostLife& life = (*state.lives.value)[host];
+      if (!life.is_away() && settings.hosts[host].role != Role::vault) life.stage = HostStage::used;
+    }
+  }
   return save_state(state, files);
 }
 
@@ -269,6 +290,7 @@ Expected<std::unique_ptr<Warden>> Warden::open(const Cluster& cluster, WardenSet
   std::unique_ptr<Parts> parts(
       new Parts{cluster, std::move(settings), key, runtime, files, links, std::move(*state)});
   parts->watch.verifier().learn(parts->state.wardens);
+  parts->follow_host_keys();
   parts->clocks.set_added_hosts(parts->added_replica_hosts());
   KEELHOLD_TRY(parts->check_still_appointed());
   return std::unique_ptr<Warden>(new Warden(std::move(parts)));
@@ -278,11 +300,17 @@ Warden::Warden(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 
 Warden::~Warden() = default;
 
-void Warden::on_agent_report(HostId host, AgentReport report) {
+void Warden::on_agent_report(HostId host, const PublicKey& key, AgentReport report) {
+  if (key != key_of_host(host)) return;
   parts_->predecessor.on_report(host, report.record);
   if (parts_->store.on_report(host, report.record) && parts_->owes_rebuild) rebuild_now();
   report.record = {};
   parts_->pool.on_report(host, std::move(report));
+  parts_->follow_host_keys();
+}
+
+PublicKey Warden::key_of_host(HostId host) const {
+  return parts_->host_keys.at(host);
 }
 
 void Warden::on_door_message(const Address& door, const FromDoor& message) {
@@ -343,6 +371,14 @@ bool Warden::is_saved() const {
   return parts_->store.is_saved();
 }
 
+void Warden::on_recycler_report(RecyclerReport report) {
+  parts_->recycling.on_report(std::move(report));
+}
+
+bool Warden::has_answer_for_recycler() const {
+  return parts_->recycling.has_answer();
+}
+
 Time Warden::poll() {
   Parts& parts = *parts_;
   const Time now = parts.runtime.now();
@@ -367,6 +403,8 @@ Time Warden::poll() {
     parts.vault.decide();
     parts.replicas.make_room(parts.vault);
     parts.fork_check.decide(parts.replicas.lacks_host());
+    parts.recycling.decide();
+    parts.follow_host_keys();
   }
   parts.doors.observe();
   parts.vault.observe();
@@ -419,6 +457,7 @@ WardenStatus Warden::status() const {
   parts.vault.describe(status);
   parts.doors.describe(status);
   parts.inheritance.describe(status);
+  parts.recycling.describe(status);
   parts.pool.add_alarms(status.alarms);
   parts.add_alarms_about_wardens(status.alarms);
   status.window_of_vulnerability = window_of_vulnerability();
@@ -429,7 +468,10 @@ WardenStatus Warden::status() const {
 Expected<WardenStatus> saved_status(const WardenSettings& settings, Files& files) {
   const auto state = load_state(settings, files);
   KEELHOLD_TRY(state);
-  return describe_state(*state, saved_disk_status);
+  WardenStatus status = describe_state(*state, saved_disk_status);
+  for (HostId host = 0; host < static_cast<HostId>(settings.hosts.size()); ++host)
+    status.recycling.value.lives.push_back(state->life_of(settings, host));
+  return status;
 }
 
 }  // namespace keelhold

@@ -11,7 +11,8 @@ namespace keelhold {
 // and nothing has held a lease.
 Expected<> format_warden(const WardenSettings& settings, Files& files);
 
-// The same for a warden that `wardens` appoints in another's place. It knows nothing of its seat.
+// The same for a warden that `wardens` appoints in another's place. It knows nothing of its seat, but for the
+// keys of new hosts, if the last warden's state is in `files`.
 Expected<> format_later_warden(const WardenSettings& settings, Term term, const SignedWardenList& wardens,
                                Files& files);
 
@@ -28,7 +29,10 @@ class Warden {
                                                 WardenLinks& links);
   ~Warden();
 
-  void on_agent_report(HostId host, AgentReport report);
+  // From whoever has proved `key` at that host's address.
+  void on_agent_report(HostId host, const PublicKey& key, AgentReport report);
+  // It changes when the host is replaced.
+  PublicKey key_of_host(HostId host) const;
   void on_door_message(const Address& door, const FromDoor& message);
   // From whoever has proved `key`, on a link to or from another seat's warden.
   void on_warden_message(Seat from, const PublicKey& key, const ClockMessage& message);
@@ -50,6 +54,9 @@ class Warden {
   // now, and is not kept.
   void confirm_disks();
   bool is_saved() const;
+  // The answer is the status, once has_answer_for_recycler().
+  void on_recycler_report(RecyclerReport report);
+  bool has_answer_for_recycler() const;
 
   // Called after every run of events and finished jobs, and no later than the time that it returns.
   Time poll();

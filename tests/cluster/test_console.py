@@ -132,4 +132,5 @@ def test_the_demo_has_a_console_and_ends_an_attack():
         story = demo.stdout.read()
     assert demo.returncode == 0
     assert re.search(r"(?s)ATTACK.*OVER.*1500 of 1500 requests were answered", story), story
+    assert re.search(r"the container seat\d-replica\d is destroyed, and made anew", story), story
     assert re.search(r"(?s)member_suspended.*balance 6000, net -4000 +equal to the ledger.*the nets add up to 0", story), story

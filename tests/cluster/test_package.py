@@ -11,7 +11,7 @@ from harness.programs import ROOT, run
 
 # The most that `systemd-analyze security` may give, out of 100. A unit without any hardening gets 96.
 UNITS = {"keelhold-warden@.service": 12, "keelhold-agent@.service": 24, "keelhold-console.service": 12,
-         "keelhold-gateway@.service": 12}
+         "keelhold-gateway@.service": 12, "keelhold-recycle@.service": 22, "keelhold-container@.service": 62}
 
 
 def test_the_unpacked_package_runs_a_cluster(scratch, request):

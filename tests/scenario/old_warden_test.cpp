@@ -32,7 +32,7 @@ class CutOffWarden : WardenLinks {
     warden_ = Warden::open(stage.cluster(), machines.settings(), key_, runtime_, disk_, *this).value();
     // The last that it heard from its agents.
     const WardenRecord record{state.term, state.generation, sha256({encode(state)}), state.wardens};
-    for (HostId host = 0; host < state.hosts; ++host) warden_->on_agent_report(host, {.record = record});
+    for (HostId host = 0; host < state.hosts; ++host) warden_->on_agent_report(host, {}, {.record = record});
     runtime_.drive([this] { return warden_->poll(); });
   }
 
@@ -223,7 +223,7 @@ TEST_F(OldWardens, BelieveNoIncarnationThatAnAgentHasMadeUp) {
   begin();
   Lease forged = replica(1).lease();
   forged.terms.incarnation = {1000};
-  machines(1).warden()->on_agent_report(1,
+  machines(1).warden()->on_agent_report(1, {},
                                         {.witness = {.owners = {{{forged.terms.incarnation}, {}, forged}}}});
   machines(1).warden()->poll();
   rebuild_fully(1);

@@ -36,7 +36,7 @@ Host::Host(Stage& stage, Site site, const PoolHost& description, Duration skew, 
       witness_(stage.scheduler, stage.cluster(), seat_of(site)) {}
 
 void Host::boot() {
-  if (is_up() || is_kept_down_) return;
+  if (is_up() || is_kept_down_ || is_destroyed_) return;
   runtime_ = std::make_unique<FakeRuntime>(stage_.scheduler, stage_.runtime_options(name_, skew_));
   agent_ = std::make_unique<Agent>(bays(), *runtime_, static_cast<Machine&>(*this));
   runtime_->drive([this] { return agent_->poll(); });
@@ -56,7 +56,7 @@ void Host::crash_witness() {
 
 FakeWitnessLinks::Route Host::route_to(const WitnessContact& contact) {
   Host* other = find_witness(contact.address);
-  if (other == nullptr) return {};
+  if (other == nullptr || other->key_ != contact.key) return {};
   return {&other->witness_, [&stage = stage_, here = site_, there = other->site_](bool to_witness) {
             return to_witness ? stage.reaches(here, there) : stage.reaches(there, here);
           }};
@@ -94,8 +94,10 @@ MachineSnapshot Host::snapshot() {
       present = old;
     });
   }
-  return {[this, parts, record = record_, term = term_] {
+  return {[this, parts, record = record_, term = term_, key = key_] {
     cut_power();
+    // That machine is gone, and its snapshots with it.
+    if (is_destroyed_ || key != key_) return;
     for (const auto& restore : parts) restore();
     record_ = record;
     term_ = term;
@@ -105,6 +107,22 @@ MachineSnapshot Host::snapshot() {
 void Host::keep_down(bool is_kept) {
   is_kept_down_ = is_kept;
   if (is_kept) cut_power();
+}
+
+void Host::destroy() {
+  cut_power();
+  is_destroyed_ = true;
+  for (Slot& slot : slots_) slot.disk.empty();
+  witness_.files.wipe();
+  record_ = {};
+  term_ = 0;
+}
+
+void Host::make_anew(const PublicKey& key) {
+  destroy();
+  is_destroyed_ = false;
+  key_ = key;
+  boot();
 }
 
 void Host::freeze() {

@@ -47,6 +47,11 @@ class Host final : Machine {
   // Cuts the power, and boot() does nothing until this is undone.
   void keep_down(bool is_kept);
   bool is_kept_down() const { return is_kept_down_; }
+  // With all that it holds. Nothing boots it until make_anew().
+  void destroy();
+  bool is_destroyed() const { return is_destroyed_; }
+  void make_anew(const PublicKey& key);
+  const PublicKey& key() const { return key_; }
   // As stop(), from inside one of its processes.
   void freeze();
   void lose_record() { record_ = {}; }
@@ -127,6 +132,8 @@ class Host final : Machine {
   std::string name_;
   Term term_ = 0;
   bool is_kept_down_ = false;
+  bool is_destroyed_ = false;
+  PublicKey key_{};
   std::function<void(const AgentReport&)> to_warden_;
   std::vector<Slot> slots_;
   std::optional<MemoryFiles> aside_;

@@ -54,6 +54,7 @@ SeatMachines::SeatMachines(Stage& stage, WardenSettings settings, Duration skew)
   for (const HostId host : founding_witnesses(stage.cluster().genesis().seats[seat()]))
     KEELHOLD_ASSERT(format_founding_copy(stage.cluster(), seat(), hosts_[host]->witness().files).has_value());
   KEELHOLD_ASSERT(format_warden(settings_, warden_disk_).has_value());
+  if (settings_.fresh_hosts) recycler_.emplace(stage, *this);
 }
 
 SeatMachines::Running::Running(SeatMachines& seat)
@@ -78,6 +79,7 @@ void SeatMachines::boot_all_but(const Host& dead) {
 void SeatMachines::boot_warden() {
   if (running_ || is_warden_held_down_) return;
   warden_disk_.repair();
+  ++warden_starts_;
   running_ = std::make_unique<Running>(*this);
   auto warden = Warden::open(stage_.cluster(), settings_, key_, running_->runtime, warden_disk_, *this);
   if (!warden) {
@@ -113,6 +115,13 @@ void SeatMachines::replace_warden(const SigningKey& key, const SignedWardenList&
   key_ = key;
   term_ = warden_of(stage_.cluster(), wardens.list, seat()).term;
   warden_disk_.wipe();
+  // As the guide says: the recycler is stopped, a host that it has left half made is finished, and the new
+  // warden is given the hosts' present keys.
+  if (recycler_) recycler_->kill();
+  for (HostId host = 0; host < hosts_.size(); ++host) {
+    if (hosts_[host]->is_destroyed()) hosts_[host]->make_anew(stage_.random().bytes<32>());
+    settings_.hosts[host].key = hosts_[host]->key();
+  }
   KEELHOLD_ASSERT(format_later_warden(settings_, term_, wardens, warden_disk_).has_value());
   boot_warden();
 }
@@ -136,6 +145,7 @@ void SeatMachines::set_warden_clock(Duration skew) {
 
 void SeatMachines::cut_power() {
   ++power_cuts_;
+  if (recycler_) recycler_->kill();
   for (const auto& host : hosts_) host->cut_power();
   stop_warden();
   warden_disk_.cut_power(stage_.random());
@@ -234,6 +244,7 @@ void SeatMachines::send_to_agent(HostId host, const ToAgent& message) {
       chosen_witnesses_[grant->lease.terms.incarnation] = grant->witnesses;
   }
   if (!running_->runtime.running() || !stage_.reaches(warden_site(seat()), hosts_[host]->site())) return;
+  if (running_->warden->key_of_host(host) != hosts_[host]->key()) return;
   hosts_[host]->deliver(message, stream_delay);
 }
 
@@ -244,9 +255,10 @@ void SeatMachines::send_to_warden(Seat to, const ClockMessage& message) {
 
 void SeatMachines::on_agent_report(HostId host, const AgentReport& report) {
   if (!running_ || !stage_.reaches(hosts_[host]->site(), warden_site(seat()))) return;
-  if (!hosts_[host]->obeys(term_)) return;
-  running_->runtime.post(stream_delay, [this, host, copy = over_the_wire(report)]() mutable {
-    running_->warden->on_agent_report(host, std::move(copy));
+  const PublicKey key = hosts_[host]->key();
+  if (running_->warden->key_of_host(host) != key || !hosts_[host]->obeys(term_)) return;
+  running_->runtime.post(stream_delay, [this, host, key, copy = over_the_wire(report)]() mutable {
+    running_->warden->on_agent_report(host, key, std::move(copy));
   });
 }
 

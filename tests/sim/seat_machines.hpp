@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sim/caller.hpp"
-#include "sim/host.hpp"
+#include "sim/recycler.hpp"
 #include "warden/warden.hpp"
 
 namespace keelhold::sim {
@@ -46,6 +46,9 @@ class SeatMachines final : WardenLinks {
   const MemoryFiles& store() const { return stores_.at(settings_.shared_store ? 0 : vault_host_); }
   MemoryFiles& store_of(HostId host) { return stores_[settings_.shared_store ? 0 : host]; }
   MemoryFiles& warden_disk() { return warden_disk_; }
+  // If the seat has fresh hosts.
+  Recycler& recycler() { return recycler_.value(); }
+  u64 warden_starts() const { return warden_starts_; }
   // Each is null while the warden is down.
   Warden* warden() { return running_ ? running_->warden.get() : nullptr; }
   FakeRuntime* warden_runtime() { return running_ ? &running_->runtime : nullptr; }
@@ -100,6 +103,8 @@ class SeatMachines final : WardenLinks {
   Term term_ = 0;
   bool is_warden_held_down_ = false;
   u64 power_cuts_ = 0;
+  u64 warden_starts_ = 0;
+  std::optional<Recycler> recycler_;
   Duration warden_skew_;
   MemoryFiles warden_disk_;
   std::map<HostId, MemoryFiles> stores_;

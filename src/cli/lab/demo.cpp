@@ -2,6 +2,7 @@
 
 #include "cli/command.hpp"
 #include "cli/lab/demo_day.hpp"
+#include "cluster/containers.hpp"
 #include "cluster/deploy.hpp"
 #include "cluster/local.hpp"
 #include "console/web_console.hpp"
@@ -70,6 +71,7 @@ class Narrator {
   }
 
   bool has_attack_ended() const { return attack_ended_; }
+  u64 new_hosts() const { return new_hosts_; }
 
  private:
   void tell_of_attack(const WardenStatus& status) {
@@ -83,6 +85,17 @@ class Narrator {
                        status.seat));
     }
     attack_ended_ = status.incumbent.incarnation > victim_->incarnation && status.kept.empty();
+  }
+
+  void tell_of_new_hosts(const SeatSurvey& seat, const std::vector<HostLife>& seen) {
+    for (std::size_t host = 0; host < seen.size(); ++host) {
+      const PublicKey& key = seat.status.recycling.value.lives.at(host).key;
+      const PoolHost& machine = seat.config.settings.hosts.at(host);
+      if (key == seen[host].key || machine.role != Role::replica) continue;
+      ++new_hosts_;
+      tell(fmt::format("  seat {}: the container {} is destroyed, and made anew with the key {:.8}...",
+                       seat.status.seat, machine.name, to_hex(key)));
+    }
   }
 
   void tell_of(const SeatSurvey& seat, WardenStatus& seen) {
@@ -104,6 +117,7 @@ class Narrator {
     if (status.kept.empty() && (status.rebuilds > seen.rebuilds || !seen.kept.empty())) {
       tell(fmt::format("  seat {}: the old replica is killed and its disk wiped", status.seat));
     }
+    tell_of_new_hosts(seat, seen.recycling.value.lives);
     if (attack_ended_ && !had_attack_ended)
       tell("OVER: the attacker has lost its process, its disk and its vote");
     seen = status;
@@ -121,6 +135,7 @@ class Narrator {
   std::vector<WardenStatus> seen_;
   std::optional<Seat> leader_;
   std::optional<Victim> victim_;
+  u64 new_hosts_ = 0;
   bool caught_ = false;
   bool attack_ended_ = false;
 };
@@ -181,17 +196,18 @@ Expected<nlohmann::ordered_json> load_and_attack(const DemoOptions& options, boo
 Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, HeldSignals& interruptions,
                 Output& output) {
   // The Debian package has no drill images, so its demo has no attack.
-  const ClusterPlan plan{.seats = *loopback_seats(4, default_doors > 0),
-                         .segment_bits = 10,
-                         .doors = default_doors,
-                         .one_machine = true,
-                         .drill = fs::exists(built_images(true)),
-                         .rebuild_period = period};
+  ClusterPlan plan{.seats = *loopback_seats(4, default_doors > 0),
+                   .segment_bits = 10,
+                   .doors = default_doors,
+                   .one_machine = true,
+                   .drill = fs::exists(built_images(true)),
+                   .rebuild_period = period};
+  add_spare_door_hosts(plan);
   output.say("Starting 4 replicas, each with its own warden, hosts and vault, in {}.",
              directory.root().string());
   KEELHOLD_TRY(create_local(plan, built_images(plan.drill), directory));
   KEELHOLD_TRY(load_plan(directory.plan()).and_then([&](const ClusterPlan& made) {
-    return start_local(made, directory, {}, interruptions);
+    return start_local(made, directory, {.fresh_hosts = true}, interruptions);
   }));
   const auto surveyor = Surveyor::open(directory);
   KEELHOLD_TRY(surveyor);
@@ -199,13 +215,16 @@ Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, H
   KEELHOLD_TRY(page);
   output.say("\n    Watch it live at {}\n", (*page)->url());
 
-  output.say("{} gateways send {} requests a second. Each replica is wiped and rebuilt every {}.\n",
-             plan.opening.gateways, options.rate, format_duration(period));
+  output.say(
+      "{} gateways send {} requests a second. Each replica is rebuilt every {}, and its host replaced.\n",
+      plan.opening.gateways, options.rate, format_duration(period));
   Narrator narrator(*surveyor, output);
   const auto bench = load_and_attack(options, plan.drill, directory, interruptions, narrator);
   KEELHOLD_TRY(bench);
-  output.json = {
-      {"rebuilds", narrator.rebuilds()}, {"attack_ended", narrator.has_attack_ended()}, {"bench", *bench}};
+  output.json = {{"rebuilds", narrator.rebuilds()},
+                 {"new_hosts", narrator.new_hosts()},
+                 {"attack_ended", narrator.has_attack_ended()},
+                 {"bench", *bench}};
   output.say(
       "\n{} of {} requests were answered, through {} rebuilds{}.\nHalf took under {:.1f} ms, and 99% under "
       "{:.1f} ms.",

@@ -28,6 +28,8 @@ Expected<WardenConfig> read_warden_config(ConfigTable table) {
   if (table.has("watcher_key")) config.watcher = table.public_key("watcher_key");
   config.wardens = table.addresses("wardens");
   WardenSettings& settings = config.settings;
+  if (table.has("recycler_key")) config.recycler = table.public_key("recycler_key");
+  settings.fresh_hosts = config.recycler.has_value();
   settings.seat = table.number<Seat>("seat");
   settings.period = table.duration("rebuild_period", settings.period);
   settings.origin = Time(std::chrono::seconds(table.number<u32>("schedule_origin")));
@@ -54,6 +56,12 @@ std::string to_toml(const WardenConfig& config) {
   const WardenSettings& settings = config.settings;
   const std::string watcher = config.watcher ? fmt::format(R"(watcher_key = "{}")", to_hex(*config.watcher))
                                              : R"(# watcher_key = "")";
+  const std::string recycler =
+      config.recycler ? fmt::format(
+                            "recycler_key = \"{}\"  # for `keelhold recycle`. The warden's state then has "
+                            "the keys of new hosts\n",
+                            to_hex(*config.recycler))
+                      : "";
   std::vector<std::string> wardens;
   for (const Address& address : config.wardens) wardens.push_back(to_string(address));
   std::string text = fmt::format(
@@ -64,7 +72,7 @@ genesis = "{}"
 listen = "{}"
 console_key = "{}"  # may ask for the status, or a rebuild
 {}  # may ask only for the status: for `keelhold console`
-
+{}
 # Where each seat's warden listens, to compare clocks. It is enough that one of any two knows where the other is.
 wardens = {}
 
@@ -81,7 +89,7 @@ max_unsafe_history = {}  # bytes on a replica, beyond which transfers are refuse
 # Add hosts at the end. The warden does not start if one is removed, renamed or moved.
 )",
       stored_format, settings.seat, config.genesis.string(), to_string(config.listen), to_hex(config.console),
-      watcher, wardens, format_duration(settings.period), settings.origin.time_since_epoch() / 1s,
+      watcher, recycler, wardens, format_duration(settings.period), settings.origin.time_since_epoch() / 1s,
       settings.doors, settings.kill_first, settings.shared_store, settings.scrub_bytes_per_second,
       settings.unsafe_history_bytes);
   for (std::size_t index = 0; index < settings.hosts.size(); ++index) {

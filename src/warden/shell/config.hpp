@@ -21,6 +21,8 @@ struct WardenConfig {
   WardenSettings settings;
   std::vector<AgentContact> agents;  // one for each of the settings' hosts
   std::vector<Address> wardens;      // where each seat's listens
+  // May name the keys of new hosts. It is there exactly if the settings have fresh hosts.
+  std::optional<PublicKey> recycler;
 };
 
 Expected<WardenConfig> load_warden_config(const std::filesystem::path& file);

@@ -63,18 +63,24 @@ std::vector<std::optional<WardenStatus>> ask_wardens(const std::vector<WardenCon
 
 void ConsoleServer::accept(Session session) {
   const bool may_rebuild = session.peer_key == console_key_;
-  if (!may_rebuild && session.peer_key != watcher_key_) return;
-  const auto has_same_key = [&](const auto& other) { return other.second.is_watcher != may_rebuild; };
+  const bool may_recycle = session.peer_key == recycler_key_;
+  if (!may_rebuild && !may_recycle && session.peer_key != watcher_key_) return;
+  const auto has_same_key = [&](const auto& other) { return other.second.key == session.peer_key; };
   if (std::ranges::count_if(callers_, has_same_key) >= max_callers_per_key)
     callers_.erase(std::ranges::find_if(callers_, has_same_key));
   const u64 id = ++last_caller_;
   using CallerLink = Link<ToWarden, WardenStatus>;
-  callers_[id].is_watcher = !may_rebuild;
+  callers_[id].key = session.peer_key;
   callers_[id].link = std::make_unique<CallerLink>(
       loop_, std::move(session), warden_limits,
       CallerLink::Handlers{.on_message =
-                               [this, id, may_rebuild](ToWarden question) {
-                                 if (!may_rebuild && !std::holds_alternative<AskStatus>(question)) return;
+                               [this, id, may_rebuild, may_recycle](ToWarden question) {
+                                 if (const auto* report = std::get_if<RecyclerReport>(&question)) {
+                                   if (!may_recycle) return;
+                                   warden_.on_recycler_report(*report);
+                                 } else if (!may_rebuild && !std::holds_alternative<AskStatus>(question)) {
+                                   return;
+                                 }
                                  if (std::holds_alternative<AskRebuild>(question)) warden_.rebuild_now();
                                  if (std::holds_alternative<ConfirmDisks>(question)) warden_.confirm_disks();
                                  callers_.at(id).question = question;
@@ -86,10 +92,12 @@ void ConsoleServer::answer(AlarmLog& alarm_log) {
   for (auto& [id, caller] : callers_) {
     if (!caller.question) continue;
     if (std::holds_alternative<AskRebuild>(*caller.question) && !warden_.is_saved()) continue;
+    if (std::holds_alternative<RecyclerReport>(*caller.question) && !warden_.has_answer_for_recycler())
+      continue;
     WardenStatus status = full_status(warden_, loop_.now());
     status.usage = usage_of(::getpid());
     alarm_log.note(status);
-    if (caller.is_watcher) hide_layouts(status);
+    if (caller.key != console_key_) hide_layouts(status);
     caller.link->send(status);
     caller.question.reset();
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-// Between operators' tools and a warden. Both questions are answered with the warden's status.
+// Between operators' tools and a warden. Every question is answered with the warden's status.
 
 #include <map>
 
@@ -14,7 +14,7 @@ struct AskStatus {};
 struct AskRebuild {};  // answered once the warden has saved it
 struct ConfirmDisks {};
 
-using ToWarden = std::variant<AskStatus, AskRebuild, ConfirmDisks>;
+using ToWarden = std::variant<AskStatus, AskRebuild, ConfirmDisks, RecyclerReport>;
 
 struct WardenContact {
   Address address;
@@ -30,8 +30,13 @@ std::vector<std::optional<WardenStatus>> ask_wardens(const std::vector<WardenCon
 class ConsoleServer {
  public:
   ConsoleServer(EventLoop& loop, Warden& warden, const PublicKey& console_key,
-                const std::optional<PublicKey>& watcher_key)
-      : loop_(loop), warden_(warden), console_key_(console_key), watcher_key_(watcher_key) {}
+                const std::optional<PublicKey>& watcher_key,
+                const std::optional<PublicKey>& recycler_key = {})
+      : loop_(loop),
+        warden_(warden),
+        console_key_(console_key),
+        watcher_key_(watcher_key),
+        recycler_key_(recycler_key) {}
 
   void accept(Session session);
   // After each of the warden's polls.
@@ -40,7 +45,7 @@ class ConsoleServer {
  private:
   struct Caller {
     std::unique_ptr<Link<ToWarden, WardenStatus>> link;
-    bool is_watcher = false;
+    PublicKey key{};
     std::optional<ToWarden> question;
   };
 
@@ -48,6 +53,7 @@ class ConsoleServer {
   Warden& warden_;
   PublicKey console_key_;
   std::optional<PublicKey> watcher_key_;
+  std::optional<PublicKey> recycler_key_;
   std::map<u64, Caller> callers_;
   u64 last_caller_ = 0;
 };

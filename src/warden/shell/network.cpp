@@ -25,7 +25,8 @@ WardenNetwork::WardenNetwork(EventLoop& loop, Handshaker& handshaker, const Sign
 }
 
 void WardenNetwork::send_to_agent(HostId host, const ToAgent& message) {
-  if (const auto& link = agents_[host].link) link->send(message);
+  const AgentLine& line = agents_[host];
+  if (line.link && line.key == warden_->key_of_host(host)) line.link->send(message);
 }
 
 void WardenNetwork::send_to_door(const Address& door, const ToDoor& message) {
@@ -95,7 +96,9 @@ Time WardenNetwork::poll() {
     return now > door.second.heard + silence_limit || now > door.second.used + 3 * silence_limit;
   });
   for (HostId host = 0; host < static_cast<HostId>(agents_.size()); ++host) {
-    if (!agents_[host].link || now > agents_[host].heard + silence_limit) dial_agent(host);
+    const AgentLine& line = agents_[host];
+    if (!line.link || now > line.heard + silence_limit || line.key != warden_->key_of_host(host))
+      dial_agent(host);
   }
   for (auto& [seat, other] : wardens_) {
     WardenLine& line = other.dialled;
@@ -112,18 +115,18 @@ Time WardenNetwork::poll() {
 void WardenNetwork::dial_agent(HostId host) {
   AgentLine& line = agents_[host];
   AgentLink::Handlers handlers{.on_up =
-                                   [this, host, &line](const PublicKey& key) {
-                                     if (key != contacts_[host].key) line.link.reset();
+                                   [&line](const PublicKey& key) {
+                                     if (key != line.key) line.link.reset();
                                    },
                                .on_message =
                                    [this, host, &line](AgentReport report) {
                                      line.heard = loop_.now();
-                                     warden_->on_agent_report(host, std::move(report));
+                                     warden_->on_agent_report(host, line.key, std::move(report));
                                    },
                                .on_down = [&line](const Error& /*reason*/) { line.link.reset(); }};
   line.heard = loop_.now();
-  const Credentials credentials{
-      .key = key_, .hello = encode(warden_->hello()), .callee = HolderOf{contacts_[host].key}};
+  line.key = warden_->key_of_host(host);
+  const Credentials credentials{.key = key_, .hello = encode(warden_->hello()), .callee = HolderOf{line.key}};
   line.link = std::make_unique<AgentLink>(loop_, handshaker_, contacts_[host].address, credentials,
                                           agent_limits, std::move(handlers));
 }

@@ -34,6 +34,7 @@ class WardenNetwork final : public WardenLinks {
   struct AgentLine {
     std::unique_ptr<AgentLink> link;
     Time heard;
+    PublicKey key{};
   };
 
   struct DoorLine {

@@ -39,7 +39,7 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
   const auto warden = Warden::open(*cluster, config->settings, *key, loop, **files, network);
   KEELHOLD_TRY(warden);
   network.deliver_to(**warden);
-  ConsoleServer console(loop, **warden, config->console, config->watcher);
+  ConsoleServer console(loop, **warden, config->console, config->watcher, config->recycler);
   const Credentials credentials{.key = *key, .callee = HolderOf{key->public_key()}};
   const auto listener = Listener::open(loop, handshaker, config->listen, credentials, [&](Session session) {
     if (!network.accept_warden(session)) console.accept(std::move(session));

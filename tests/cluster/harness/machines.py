@@ -47,20 +47,21 @@ class People:
 class Machines:
     """One for each warden and each host of four seats. `parts` are their homes, as in a cluster's directory."""
 
-    def __init__(self, home, request, form=None):
+    def __init__(self, home, request, form=None, hosts=HOSTS):
         """`form` makes an address of a machine's number."""
         self.home, self._request, self.running = home, request, {}
-        self.parts, self.plan = [], []
+        self.parts, self.plan, self.addresses = [], [], {}
         block = f"127.{random.SystemRandom().randint(1, 254)}.{random.SystemRandom().randint(0, 255)}"
         for seat in range(4):
-            parts = [f"wardens/seat{seat}"] + [f"hosts/seat{seat}-{host}" for host in HOSTS]
+            parts = [f"wardens/seat{seat}"] + [f"hosts/seat{seat}-{host}" for host in hosts]
             keys = [make_key(self.dir(part) / part / ("key" if "hosts" in part else "key.new")) for part in parts]
             addresses = [(form or block + ".{}:9000").format(10 * seat + index + 1) for index in range(len(parts))]
             self.parts += parts
-            self.plan += ["[[seat]]", f"warden = '{addresses[0]}'", f"warden_key = '{keys[0]}'",
-                          f"replica_hosts = {addresses[1:4]}", f"replica_host_keys = {keys[1:4]}",
-                          f"vault_hosts = {addresses[4:6]}", f"vault_host_keys = {keys[4:6]}",
-                          f"door_hosts = {addresses[6:]}", f"door_host_keys = {keys[6:]}"]
+            self.addresses |= dict(zip(parts, addresses))
+            self.plan += ["[[seat]]", f"warden = '{addresses[0]}'", f"warden_key = '{keys[0]}'"]
+            for role in "replica", "vault", "door":
+                own = [index for index, part in enumerate(parts) if f"-{role}" in part]
+                self.plan += [f"{role}_hosts = {[addresses[index] for index in own]}", f"{role}_host_keys = {[keys[index] for index in own]}"]
 
     def dir(self, part):
         return self.home / part.split("/")[1]

@@ -13,6 +13,16 @@ constexpr Duration time_to_get_ready = 300ms;
 
 }  // namespace
 
+RigHost::RigHost(SeatRig& rig, HostId id) : host_key(rig.settings.hosts[id].key), rig_(rig), id_(id) {}
+
+void RigHost::replace(const PublicKey& new_key) {
+  EXPECT_TRUE(disks.empty() && !aside) << "a host is destroyed with a disk";
+  power_off();
+  host_key = new_key;
+  record_ = {};
+  witness = {};
+}
+
 void RigHost::power_on() {
   runtime_ = std::make_unique<fakes::FakeRuntime>(rig_.scheduler);
   agent_ = std::make_unique<Agent>(rig_.settings.hosts[id_].bays, *runtime_, *this);
@@ -94,6 +104,7 @@ void RigHost::set_aside(Bay bay) {
 }
 
 void RigHost::save_record(const WardenRecord& record) {
+  if (records_hang) return;
   runtime_->post(latency, [this, record] {
     record_ = record;
     agent_->on_record_saved({});
@@ -106,7 +117,7 @@ void RigHost::report_to_warden(const AgentReport& report) {
   sent.host.refused_address = refused_address;
   sent.host.lacks_bbr = lacks_bbr;
   if (rig_.tamper_bay) std::ranges::for_each(sent.bays, rig_.tamper_bay);
-  rig_.to_warden([this, sent] { rig_.warden->on_agent_report(id_, sent); });
+  rig_.to_warden([this, key = host_key, sent] { rig_.warden->on_agent_report(id_, key, sent); });
 }
 
 ReplicaReport RigHost::replica_report(const Process& process) const {
@@ -204,7 +215,7 @@ void SeatRig::to_warden(std::function<void()> event) {
 }
 
 void SeatRig::send_to_agent(HostId host, const ToAgent& message) {
-  if (!runtime_->running()) return;
+  if (!runtime_->running() || hosts[host]->host_key != warden->key_of_host(host)) return;
   const auto* order = std::get_if<BayOrder>(&message);
   if (!kills_arrive && order != nullptr && std::holds_alternative<Kill>(order->action)) return;
   hosts[host]->deliver(message);

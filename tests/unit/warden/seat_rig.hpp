@@ -38,13 +38,15 @@ class RigHost final : public Machine {
     std::optional<Lease> successor;  // as its drain named it
   };
 
-  RigHost(SeatRig& rig, HostId id) : rig_(rig), id_(id) {}
+  RigHost(SeatRig& rig, HostId id);
 
   void power_on();
   void power_off();
   void deliver(const ToAgent& message);
   void tick();
   void lose_record() { record_ = {}; }
+  // By an empty machine, which is left without power.
+  void replace(const PublicKey& new_key);
   void meet_new_warden() {
     ++term_;
     agent_->on_new_warden();
@@ -72,6 +74,8 @@ class RigHost final : public Machine {
   void mark_store_filled(Bay /*bay*/) override { store.contents = StoreContents::filled; }
   void report_to_warden(const AgentReport& report) override;
 
+  PublicKey host_key;
+  bool records_hang = false;
   bool doors_serve = true;
   u32 callers_per_door = 0;
   u64 image_list_version = 0;

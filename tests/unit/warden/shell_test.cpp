@@ -33,7 +33,7 @@ struct WardenShells : testing::Test {
 
   void TearDown() override { seconds_skipped = 0; }
 
-  SeatRig rig;
+  SeatRig rig{[](WardenSettings& settings) { settings.hosts[0].key = test_key("agent").public_key(); }};
   const SigningKey warden_key = fakes::TestCluster::warden_key(0);
   EventLoop loop;
   Handshaker handshaker;

@@ -7,7 +7,7 @@
 namespace keelhold {
 namespace {
 
-static_assert(std::variant_size_v<ToWarden> == 3, "a new order needs a case below");
+static_assert(std::variant_size_v<ToWarden> == 4, "a new order needs a case below");
 
 class WatchersOrders : public testing::Test {
  protected:
@@ -16,7 +16,7 @@ class WatchersOrders : public testing::Test {
     using Call = Link<WardenStatus, ToWarden>;
     EventLoop loop;
     Handshaker handshaker;
-    ConsoleServer server(loop, *rig.warden, office.public_key(), watcher.public_key());
+    ConsoleServer server(loop, *rig.warden, office.public_key(), watcher.public_key(), recycler.public_key());
     Logger logger(LogSource{});
     AlarmLog alarm_log(*rig.warden, logger);
     const auto listener =
@@ -39,13 +39,18 @@ class WatchersOrders : public testing::Test {
 
   const SigningKey office = fakes::test_key("console");
   const SigningKey watcher = fakes::test_key("watcher");
-  SeatRig rig{[](WardenSettings& settings) { settings.period = 16min; }};
+  const SigningKey recycler = fakes::test_key("recycler");
+  SeatRig rig{[](WardenSettings& settings) {
+    settings.period = 16min;
+    settings.fresh_hosts = true;
+  }};
 };
 
 TEST_F(WatchersOrders, RebuildNothing) {
   rig.run_for(2s);
   const Incarnation first = rig.seated;
   send(watcher, AskRebuild{});
+  send(recycler, AskRebuild{});
   EXPECT_EQ(rig.seated, first);
   send(office, AskRebuild{});
   EXPECT_GT(rig.seated, first);
@@ -56,9 +61,23 @@ TEST_F(WatchersOrders, ConfirmNoDisk) {
   rig.handovers_commit = false;
   rig.run_for(2s);
   send(watcher, ConfirmDisks{});
+  send(recycler, ConfirmDisks{});
   EXPECT_FALSE(rig.process_of(rig.seated)->is_disk_confirmed);
   send(office, ConfirmDisks{});
   EXPECT_TRUE(rig.process_of(rig.seated)->is_disk_confirmed);
+}
+
+// Whoever names a host's key is given the seat's leases.
+TEST_F(WatchersOrders, NameNoHostsKeyAndNeitherDoTheOffices) {
+  rig.run_for(2s);
+  send(office, AskRebuild{});
+  send(recycler, RecyclerReport{});
+  const RecyclerReport made{NewHost{0, {7}}};
+  send(watcher, made);
+  send(office, made);
+  EXPECT_EQ(rig.warden->key_of_host(0), PublicKey{});
+  send(recycler, made);
+  EXPECT_EQ(rig.warden->key_of_host(0), PublicKey{7});
 }
 
 }  // namespace
