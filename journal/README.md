@@ -74,6 +74,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [History that is written once](write-once-history.md)
 
 ## Operators
+- [A fresh host for every rebuild](a-fresh-host-for-every-rebuild.md)
 - [Held payments in bulk](held-payments-in-bulk.md) (superseded)
 - [The deployer hands over input, never state](joining.md)
 - [Signing apart](motions.md)
@@ -90,6 +91,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Rolling upgrades](rolling-upgrades.md)
 - [Rules for changing officers, seats and hosts](rules-for-changing-keys-and-hosts.md)
 - [Signing all that matters, and seeing all that is signed](signed-unseen.md)
+- [Signing with an HSM, and founding from a folder](signing-with-an-hsm.md)
 - [Sites, host names and IPv6](sites-names-and-ipv6.md)
 - [The clearing house's commands, and the export that a member reconciles from](the-clearing-houses-commands.md)
 - [Keeping a thief out of the operators' way](the-operators-way.md)
