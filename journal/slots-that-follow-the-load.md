@@ -6,7 +6,7 @@ Topic: Ordering
 
 - A quiet cluster of four seats made 470 blocks for 700 requests a second, and wrote 70 MB a second. A block writes about 150 KB, whatever it holds: each seat syncs its log twice and two witnesses once, and each sync writes whole pages and an inode.
 - Thirteen seats had five times the p99 of seven.
-- [On separate machines](where-the-time-goes.md), a replica sent as many TCP segments at 30,000 requests a second as at 120,000, and its voting thread was 60 to 68% busy at 60,000.
+- [On separate machines](time-at-full-size.md), a replica sent as many TCP segments at 30,000 requests a second as at 120,000, and its voting thread was 60 to 68% busy at 60,000.
 
 ## What grows with the seats
 | For each block, counted on an earlier release | 4 seats | 7 | 13 |

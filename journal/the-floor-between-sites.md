@@ -57,7 +57,7 @@ Beside silent seats, three quarters were due in the attack's first second, at do
 
 We had expected 5 or 6 ms. But a wait that is taken from one stage mostly moves to the next, since blocks cannot come closer than the pipeline allows, and each further sync delays a lock's.
 **The opposite cost nothing either:** with [slots of 12 ms](slots-that-follow-the-load.md), p50 was 103 for 104, and p90 127 for 141. The waits for slots grew by 6.5 ms, and every other stage shrank.
-[On separate machines](where-the-time-goes.md) messages are the main cost. So we went that way.
+[On separate machines](time-at-full-size.md) messages are the main cost. So we went that way.
 
 ## What stands between this and the floor
 | Idea, argued and not built | Gain | Price |

@@ -1,80 +1,71 @@
-# Where the time goes at full size
+# Where a transfer's time goes
+
 Topic: Checking and measuring
 
-## The questions
-[The national run](national-run.md) collapsed although no machine was full. One machine cannot carry 120,000 a second through seven seats, and has no tunnels and no neighbours. So only separate machines can say:
+Each door samples one request in 13, and its answer carries how long it spent in each of 15 stages. Only durations travel, each measured by one
+process, unsigned, on messages that are sent anyway. `bench` explains a p99 by each stage's mean among the slowest 1% of transfers.
 
-1. At that rate, with nobody hostile, beside two silent seats and under `flood-carefully`: which stages take the typical request's time, and which the slowest 1%'s?
-2. Which thread is nearest to full?
-3. How often do the hosts stall, and for how long? The simulator guesses 20 to 100 ms, every 5 s.
-4. Does the backlog clear, now that a late gateway no longer dials and leaders are judged by one debt?
+## The problem
+At peak the p99 was 11 to 18 ms at four seats and 90 to 315 ms at thirteen, against a floor of about 2.5. All that we knew of the cause came from
+switching costs off one at a time. That gives upper bounds, needs a special build for each guess, and says nothing about a cluster in service.
 
-The layout is the national run's 51 machines, since its first guess of 36 was too small for the load. Each load runs for at most a minute.
+## Options
+Only the first was built. The others lost on argument.
 
-## The limit
-A transfer needs six messages between seats and two syncs. The sites are 10, 15, 15, 20, 25 and 30 ms apart there and back, and a sync takes 1.6 ms.
-`keelhold-national --stall-gap 0` adds those up for each door, with no slot, queue or work: 41 ms at the median and 46 at p99. Two machines of one site are 2 ms apart here, which the leg to the door adds.
-**So the limit is about 43 and 48 ms,** if every gateway uses a door at its own site, and no host stalls.
+| Option | Why, or why not |
+|---|---|
+| **Durations on `BlockResults` and `Answer`** | The trace arrives with the answer, at the one process that knows the whole wait. No new message, port or clock |
+| Timestamps from each process, joined by a collector, as in Dapper | Stages last tenths of a millisecond, and clocks may differ by 2 s. Sandboxed processes have no way out to a collector |
+| A histogram for each stage in each process | Percentiles do not add up. The slowest syncs and the slowest transfers need not be the same ones |
+| A flag in the request, set by the gateway | It would be signed, or else a door could change it anyway. And a hostile gateway could have all of its requests traced, and fill the operators' means |
 
-## The first table: 4e94684d
-Seven seats on four sites, 100 million accounts, 60,000 gateways on 16 load machines, ledger version 3, a period of 8 minutes, and **nobody hostile**. Each column is one run.
-The gateways verified every answer. The journal was not audited, and one replica machine's notes were lost. `bench/where_time_goes.py` prints these figures.
+**A replica times every batch, not sampled requests.** It then needs no word of which requests are sampled, and still does nothing for a single request.
+That costs 72 bytes for each batch in `BlockResults`. It reads the times off the consensus core's effects, so the core is unchanged.
+An unsampled request costs a counter at the door, four bytes in its answer, and two readings of the clock at the gateway.
 
-| | 120,000 a second, 3 doors a seat | 120,000, 2 doors | 60,000, 2 doors |
+**The door takes the times of the replica whose results made f+1.** That is the one that the request waited for, so the rest of the door's round trip
+is really network. The door's own seat's replica would be harder to lie through, but is often not among the first f+1, and its stages would then add up to more than the wait.
+The price is that a faulty replica can move time between stages. Each process cuts a claim down to its own round trip, and nothing acts on a trace.
+
+**The metrics have sums, not histograms.** Eleven histograms would be about 250 series for each door, with a lowest bucket of 1 ms, above many stages. A door
+cannot know its slowest 1% until later, so it adds up the slowest trace of each 100. That understates a tail that comes in rare bursts; `bench` has the exact 1%.
+
+## The first trace
+Four seats at 5,000 a second, on 32 cores with a load average of 60 to 70 from other work. So it shows a starved cluster, and that the method adds up: the median
+wait of all rows was 48.1 ms, and their p99 81.9.
+
+| Stage | Mean, ms | Mean of the slowest 1%, ms |
+|---|---|---|
+| Both networks | 9.0 | 15.6 |
+| Both syncs | 10.6 | 14.3 |
+| Waiting for a proposal | 12.6 | 27.0 |
+| Prepare and commit votes | 10.6 | 17.5 |
+| The rest | 6.1 | 11.5 |
+| All | 48.9 | 85.9 |
+
+## Keeping members apart in `bench`
+When one member flooded, `bench` charged its own backlog to all the others, in two ways. A thread sent for gateways of many members, in order of time. And one
+process dealt rows to all threads through pipes, so the first full pipe stopped the rows of every thread.
+
+Now each member has its own threads, and rows reach them through files in memory, which never block the dealer. We did not build fair queues inside shared threads:
+they would order the sending, but a flood's answers arrive by the thousand and are verified on the same thread. The kernel's scheduler covers both.
+
+One of 40 members offered a million transfers a second for 3 s, beside 2,000 a second from the others. One run each, on the same loaded machine:
+
+| `bench`'s lag, from due to sent | Commit f2905ea | Now |
+|---|---|---|
+| The others' p99, ms | 57,159 | 2.0 |
+| The others' longest, ms | 58,110 | 6.3 |
+| The flooding member's p99, ms | 56,048 | 51,194 |
+
+The flood itself is still limited by that member's two threads, to about 55,000 rows a second there. `--threads` gives every member more.
+
+More threads wake more often. These are `bench`'s CPU seconds for 5 s at 30,000 a second, with connecting 2,000 gateways, in two runs each. The difference includes the tracing.
+
+| Load | 16 shared threads | Now | Threads now |
 |---|---|---|---|
-| Answered, 30 s after the load | 89% | all | all |
-| Sends a row | 3.1 | 1.9 | 1.35 |
-| p50, ms: half of the load machines; 90%; the last | 11,400; 12,200; 12,700 | 2,930; 3,470; 3,870 | 176; 205; 389 |
-| p99, likewise | 60,000; 63,400; 65,500 | 11,800; 13,800; 14,700 | 655; 1,098; 4,325 |
-| The median machine's p50 and p99, over the limit | 265; 1,250 | 68; 246 | 4.1; 14 |
-| Changes of leader | over 20 | 4 | none |
+| Built-in | 26.3, 27.5 | 28.5, 29.5 | 40 |
+| A trace | 25.5, 26.8 | 32.8, 32.7 | 80 |
 
-**The full rate collapses with no attacker and no trigger.** So the attacks were not played. Between the first column and the others, five replica machines were exchanged for ones whose hosts withheld less at that moment.
-
-| Stage: mean, and that of the slowest 1%, in ms | 120,000, 2 doors | 60,000 | Limit |
-|---|---|---|---|
-| Held back in the gateway | 1,369; 7,915 | 9; 218 | 0 |
-| At a door that did not answer it | 88; 911 | 6; 111 | 0 |
-| Between gateway and door, both ways | 221; 327 | **61; 312** | 2 |
-| In the door's queue | 697; 2,184 | 6; 19 | 0 |
-| Between door and replica, both ways | 163; 256 | 28; 52 | These four together: 41 |
-| Until it is proposed | 521; 511 | 38; 136 | |
-| Until it is locked and synced | 249; 224 | 50; 125 | |
-| Until it is decided | 35; 21 | 31; 73 | |
-| Execution and its queue | 223; 281 | 11; 24 | under 1 |
-| The reply, and the load generator's lag | 9; 9 | 4; 9 | under 1 |
-
-| Share of the mean machine's cores at 120,000, 2 doors, % | Computing | In the kernel, mostly sending | In the tunnel | Withheld by the host | Idle | Its disk is busy |
-|---|---|---|---|---|---|---|
-| Replica, 8 cores | 23 | 11 | 5 | 18 | 43 | 16 |
-| Door and vault, 4 | 32 | 17 | 13 | 15 | 24 | 5 |
-| Door, 3 | 21 | 15 | 17 | 13 | 34 | 0 |
-| Load, 6 | 17 | 13 | 8 | 25 | 37 | 0 |
-
-**Which thread was full?** None, by its own clock. The busiest were a replica's executor (53% of a core on the median machine, 68% on the busiest), its voting thread (48% and 66%; at 60,000, 60% and 68%), and each machine's tunnel (41 to 63%).
-But a thread's clock stops while the host withholds its processor. A replica machine that ran for 3.3 cores lost 3.8 more, so there a thread that shows 50% has no time left.
-
-**Why were the last ones last?** A slower machine. The three load machines with the longest waits at 120,000 lost 1.8 to 3.2 cores, and resent 1,100 to 1,800 TCP segments a second, against about 100.
-
-| Stalls of any processor in a minute, at 120,000 | Half of the machines | 90% | The worst |
-|---|---|---|---|
-| 5 ms or more | 80 | 840 | 2,230 |
-| 20 ms | 2 | 60 | 470 |
-| 50 ms | 0 | 4 | 107 |
-| 100 ms | 0 | 0 | 27 |
-
-The longest stall of all runs took 263 ms.
-
-### What we had guessed wrong
-- **Stalls are not rare and everywhere.** Most hosts hardly stall, and a few stall all the time. At any moment one to three of seven replicas ran at about half speed.
-  Which ones changed within minutes: one machine lost 4.1 cores, and 0.6 in a test of its processors three minutes later, while another went from 1.2 to 3.8. So exchanging machines does not help for long, and only a spare seat lets a quorum do without them.
-- **Ending the dials did not end the storm.** With 6,000 gateways, each soon learns how long an answer takes. With 60,000, many requests are among a gateway's first, and are copied to f more doors on a guess.
-  Every copy is ordered and executed. At 30,000 a second there were still 2.3 sends a row, and p50 was 400 ms. [Drafts of the last release](national-run.md#the-short-runs), which copied to one door, had carried 120,000 with a p50 near 100 ms, on other machines and after 15 s at half the rate.
-- **The cost is in messages more than in requests.** With three doors a seat, a replica's machine sent about 55,000 segments a second at 30,000 and at 120,000 alike, and 20,000 with no load. The tunnel's own are among those.
-- **An overload still deposes honest leaders.** Many were suspected within 0.7 s of taking over.
-
-### What to do, in this order
-1. The machines mostly waited for each other's copies: stop the copies, and use a door at the gateway's own site.
-2. Send fewer and larger messages between doors and replicas.
-3. Keep the leader through an overload.
-4. Add a spare seat, so that a slow host is not in every quorum.
+A trace gets two threads for each member because its shape is unknown, and one thread signs only about 14,000 requests a second. For an even trace, `--threads 16` gives each member one.
+The number of processes stays as it was, since each verifies every block's header for itself.
