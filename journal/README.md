@@ -49,12 +49,13 @@ The developers, reviewers and testers that entries mention were language models.
 - [What the fixes since 87b95cb8 cost](the-cost-of-the-later-fixes.md)
 - [The first figures without dials, debts and the flood's limits together](the-first-figures-without-dials.md)
 - [A simulated attacker who moves between seats](the-moving-attacker.md)
+- [Where the time goes at full size](time-at-full-size.md)
 - [Trying to break the witnesses](trying-to-break-the-witnesses.md)
 - [Two tiers of tests, and where their time goes](two-tiers-of-tests.md)
 - [What one seat, one key or a stranger can still do](what-one-attacker-can-still-do.md)
 - [What the changes for speed silently took away](what-speed-took-away.md)
 - [What the fixes cost](what-the-fixes-cost.md)
-- [Where the time goes at full size](where-the-time-goes.md)
+- [Where a transfer's time goes](where-the-time-goes.md)
 
 ## History
 - [A vault on every store](a-vault-on-every-store.md)
