@@ -54,4 +54,4 @@ No machine ran two replicas or two doors in the first part. A container was made
 ## What we got wrong
 - With three door hosts and one door, the door went back and forth between two of them, and the third stayed for ever. A successor now takes the oldest of the fresh hosts.
 - `up` first remembered fresh hosts by the recycler's key, which `recover` does not carry over. The recovered cluster silently had none.
-- The simulator's check that no destroyed host has any file failed in one seed of 240. A thief of the warden's key had put junk on a host that was already cleared. The check is now for leased disks, and those set aside.
+- The simulator's check that no destroyed host has any file failed in one seed of 240. A thief of the warden's key had put junk on a host that was already cleared. Our first narrower check, for any lease, failed in 12 of 300: a door that a new warden has killed leaves a lease, and nothing else. It now looks for a process, a replica's leased disk, or one set aside, and 540 seeds pass, with 11,108 hosts replaced.

@@ -311,10 +311,6 @@ std::span<const std::string> Pool::variants(HostId host) const {
   return hosts_[host].report->variants;
 }
 
-bool Pool::is_out_of_use(HostId host, Duration silence) const {
-  return report(host) != nullptr ? variants(host).empty() : runtime_.now() - hosts_[host].heard > silence;
-}
-
 std::string Pool::variant_after(HostId host, const std::string& last, const std::string& shunned) const {
   const auto approved = variants(host);
   KEELHOLD_ASSERT(!approved.empty());

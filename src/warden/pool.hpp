@@ -68,8 +68,6 @@ class Pool {
   std::optional<Time> made(HostId host) const { return state_.life_of(settings_, host).made; }
   // Empty unless the host answers.
   std::span<const std::string> variants(HostId host) const;
-  // It has been silent for that long, or answers and can start nothing.
-  bool is_out_of_use(HostId host, Duration silence) const;
   // The first that follows `last` in the approved list and is not `shunned`, if there is a choice.
   std::string variant_after(HostId host, const std::string& last, const std::string& shunned) const;
 

@@ -39,8 +39,8 @@ struct WardenSettings {
   bool kill_first = false;
 
   // The seat's vault hosts all reach one store, so the vault changes hosts each period, which leaves an
-  // intruder less to build on. It is off because, where each has its own, each would have to copy all of
-  // history. Turn it on for a shared mount. See journal/write-once-history.md.
+  // intruder less to build on. It is off because that needs a shared mount or a bucket: each vault host then
+  // has a store and a vault of its own. Turn it on if there is one. See journal/write-once-history.md.
   bool shared_store = false;
   u64 scrub_bytes_per_second = 20'000'000;  // of journal; 0 is no scrub
 

@@ -56,7 +56,10 @@ int run_many(Campaign campaign) {
   fmt::print("{} of {} seeds passed\n", result.seeds - result.failures.size(), result.seeds);
   if (!result.failures.empty()) {
     fmt::print("replay the first failure with: keelhold-sim {}{}--seed {}\n",
-               campaign.run == run_restores ? "--restores " : "", campaign.sizes == Sizes::usual ? "" : "--spares ", result.failures.begin()->first);
+               campaign.run == run_restores      ? "--restores "
+               : campaign.run == run_fresh_hosts ? "--fresh-hosts "
+                                                 : "",
+               campaign.sizes == Sizes::usual ? "" : "--spares ", result.failures.begin()->first);
     return 1;
   }
   // Seeds that were skipped count too, so that the share means the same with any filter.
@@ -109,6 +112,10 @@ int run(int argc, char** argv) {
          "--restores", [&] { campaign.run = run_restores; },
          "Restore whole seats from snapshots, in place of the seeds' usual runs")
       ->excludes(day);
+  app.add_flag_callback(
+         "--fresh-hosts", [&] { campaign.run = run_fresh_hosts; }, "Replace each replica and door host after use")
+      ->excludes(day)
+      ->excludes("--restores");
   app.add_flag_callback(
          "--spares", [&] { campaign.sizes = Sizes::with_spares; }, "Clusters of 6, 8 and 9 seats, which have spares")
       ->excludes(day);

@@ -283,6 +283,14 @@ RunResult run_restores(u64 seed, Verbosity verbosity, Sizes sizes) {
   return {stage.failure(), stage.network.trace(), stage.counts()};
 }
 
+RunResult run_fresh_hosts(u64 seed, Verbosity verbosity, Sizes sizes) {
+  Plan plan = draw_plan(seed, sizes);
+  plan.wardens.fresh_hosts = true;
+  plan.shape.replica_hosts = 4;
+  if (plan.wardens.doors > 0) plan.shape.door_hosts = plan.wardens.doors + 2;
+  return run_plan(seed, plan, verbosity);
+}
+
 RunResult run_day(u64 seed) {
   const Plan plan = day_plan();
   RunResult result = run_plan(seed, plan, Verbosity::quiet);

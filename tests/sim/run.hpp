@@ -13,6 +13,8 @@ struct RunResult {
 
 // One seed, from a new cluster through a storm of faults to the final audit.
 RunResult run_seed(u64 seed, Verbosity verbosity, Sizes sizes = Sizes::usual);
+// The same in seats whose hosts are replaced after use.
+RunResult run_fresh_hosts(u64 seed, Verbosity verbosity, Sizes sizes);
 // The same with Restores. If more than f seats were old at once, it may end in `recover` instead.
 RunResult run_restores(u64 seed, Verbosity verbosity, Sizes sizes = Sizes::usual);
 // The same for day_plan(). It also fails unless the attacker did hold its seat.
