@@ -2,7 +2,7 @@
 Topic: Ordering
 
 **The problem.** No layout of 3f+1 seats survives the loss of one of three sites, or any site together with a hostile seat. And with f seats silent, every block waits for the slowest honest one.
-With n = 3f+2k+1 seats and a quorum of q = 2f+k+1, k seats may be down or slow beside f hostile ones. This entry has what the models say of it.
+With n = 3f+2k+1 seats and a quorum of q = 2f+k+1, k seats may be down or slow beside f hostile ones. This entry has what the models say of it, and [another](spare-seats.md) how it was built.
 
 **What it would gain.** These are from the simulated national setting with an earlier prototype of the leaders' debts: four sites, hosts that stall, and f seats that complain and never vote. Times are in ms.
 
