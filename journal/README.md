@@ -122,6 +122,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Grouping batches, syncs and summaries](rounds.md) (superseded)
 - [Slots that follow the load](slots-that-follow-the-load.md)
 - [Slow disks cost latency, and neither leaders nor throughput](slow-disks.md)
+- [Spare seats, as built](spare-seats.md)
 - [The careful flood, and what stands between p99 and its targets](the-careful-flood.md)
 - [The floor between sites, and what lies above it](the-floor-between-sites.md)
 - [Where the ordering path lost its time](the-ordering-path.md)

@@ -293,6 +293,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [G1205: The C++ example never pays in a long book](g1205-the-example-never-pays-in-a-long-book.md)
 - [G1360: A lost answer makes every payment wait for history](g1360-a-lost-answer-makes-payments-wait-for-history.md)
 - [S1180: After an overload, a gateway's payments wait behind its member's statements](s1180-payments-wait-behind-statements.md)
+- [S1640: A seat that ignores a long page slows it by seconds for each 16 entries](s1640-a-silent-seat-slows-a-long-page.md)
 - [W2: A key that names no gateway pays again through the member's other one](w2-a-key-that-names-no-gateway-pays-twice.md)
 - [W37: A key in quotation marks is taken for the key without them](w37-a-key-in-quotes-is-another-key.md)
 - [W90: Calls that were given up look like a flood](w90-calls-that-were-given-up-look-like-a-flood.md)
