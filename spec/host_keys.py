@@ -5,7 +5,7 @@ The warden's state says which key the host has, whether it may be destroyed, and
 """
 
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from search import holds, search, setting
 
@@ -39,7 +39,7 @@ def reopened(world: World, state: State) -> World:
     return world._replace(state=state, dials=state.key, confirmed=frozenset())
 
 
-def written(world: World, **changes: object) -> World:
+def written(world: World, **changes: Any) -> World:
     return reopened(world, world.state._replace(generation=world.state.generation + 1, **changes))
 
 

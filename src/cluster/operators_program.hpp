@@ -3,6 +3,7 @@
 // A program of the operators' own, such as one that makes machines or signs with an HSM. Unlike what spawn()
 // starts, it gets the caller's whole environment and standard error, and is looked for in PATH.
 
+#include <optional>
 #include <string>
 #include <vector>
 
