@@ -54,6 +54,9 @@ As built, on a quiet machine of 32 cores, through rebuilds with a period of 20 s
 
 So the threshold stays above 30,000.
 
+**Thirteen seats are not cured.** At peak, with a period of 26 s, p50 / p99 was 274 / 2,359 without the rule and 209 / 1,491 with it, on 27 cores. 7164d066 gave 48 / 168 on 26, just before. Each is one run of 12 s.
+So something since that release tips a full machine into an overload, and it is not this rule. We did not find what. The disk was written no less with the rule, which suggests that it had lapsed: it counted requests then. Its present form was not timed.
+
 In `keelhold-national`, with the rule forced on, p50 / p99 went from 51.4 / 62.4 to 54.2 / 65.0, and beside two silent seats from 64.5 / 83.6 to 68.8 / 86.1. That is the price where CPU is plentiful.
 A leader that is 26 ms late gave a p99 of 95 without the rule and 107 with it. At 30 ms it kept its place without (102), and lost it with.
 No honest leader was deposed under `hide`, or under `complain` with heavy stalls (runs of 2 to 4 s). Real clusters that were busy stayed right under `slow-leader`, `silent` and `equivocate`.
@@ -64,3 +67,19 @@ A prototype with slots of 4 ms at any load wrote 42 MB a second in place of 75, 
 Now a replica takes lone batches up at once for as long as they come less often than every 2.7 ms, with a burst of 24. Beyond that it takes them up every 4 ms.
 One caller that waits for each answer is slower than that, so it never waits. The 4 ms are the clock's: with a gap from each replica's own last take-up, the leader would wait for its own and then for a follower's.
 Doors are unchanged. A hostile door can bring the shared slots about, which costs a lone payment at most 4 ms.
+
+| 4 seats, 700 a second, through rebuilds; one run of 8 s each | p50 | p99 | Cores | MB a second to disk |
+|---|---|---|---|---|
+| 7164d066 | 5.2 | 8.0 | 8.1 | 77 |
+| Without the shared slots | 5.4 | 8.2 | 8.2 | 75 |
+| With them | 6.3 | 10.0 | 7.0 | **48** |
+
+That is 0.62 of the writes, where the aim was 0.6, for 2 ms of p99. Shared slots of 5 ms should give about 40 MB and a p99 of 11, by proportion. That was not measured, so they stay at 4.
+
+## The zeros ahead of a young log
+They were left alone. Without them [an earlier run](the-ordering-path.md#the-other-changes) wrote 117 MB a second in place of 143, and every sync was slower. A replica writes them only in about its first 30 s at peak, of 16 minutes.
+So leaving them out would mostly flatter benchmarks that rebuild every 20 s. Blocks of over 128 KB get none already, which is probably much of what the longer slots save on disk.
+
+## Counting cores
+`machine_cores` added up the kernel's samples of work, which are taken every 4 ms, and so keep step with slots of 2 or 4. It read up to three cores low. It is now the time that was neither idle nor withheld, since the kernel times idleness exactly.
+Under compilers, which keep step with nothing, the two agree: 24.3 and 24.4. Cores in earlier entries were counted the old way.

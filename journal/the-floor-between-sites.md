@@ -35,7 +35,7 @@ The nearest door is no better than one at 10 ms, if the leader is beside it: tha
 | Until it is decided | 12.7; 19 | 14.3; 20 | 10 |
 | Execution, and the reply | 6.2; 34 | 4.7; 11 | 1 |
 | **p50; p99** | **103; 303** | **109; 252** | **70** |
-| p99 of the median second | 141 | 141 | |
+| p99 of the median second | 142 | 144 | |
 
 The machine used about 20 of its 32 cores, 4 of them for the relays. So requests mostly waited, and for messages.
 
