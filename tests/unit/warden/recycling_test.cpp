@@ -88,7 +88,7 @@ TEST_F(FreshDoorHosts, EveryReplicaAndDoorStartsOnAMachineThatHasRunNothing) {
   std::set<std::pair<Role, Incarnation>> processes;
   for (int second = 0; second < 300; ++second) {
     recycle_for(1s);
-    for (HostId host = 0; host < rig.hosts.size(); ++host) {
+    for (HostId host = 0; host < static_cast<HostId>(rig.hosts.size()); ++host) {
       for (const auto& [bay, process] : rig.hosts[host]->processes) {
         if (!process.grant || process.grant->lease.terms.role == Role::vault) continue;
         const LeaseTerms& terms = process.grant->lease.terms;
@@ -347,7 +347,7 @@ TEST_F(FreshHosts, AnOldStateGivesOutNoHostAndTakesNoKey) {
   const NewHost made = make(0);
   ask({made});
   while (rig.host_of(rig.seated) != rig.hosts[0].get()) rebuild();
-  for (HostId host = 1; host < rig.hosts.size(); ++host) rig.hosts[host]->power_off();
+  for (HostId host = 1; host < static_cast<HostId>(rig.hosts.size()); ++host) rig.hosts[host]->power_off();
   restart_warden([&] { rig.files.copy_from(old); });
   ask({made});
   EXPECT_EQ(rig.warden->status().recycling.value.to_replace, std::nullopt);
@@ -360,8 +360,8 @@ TEST_F(FreshHosts, AnOperatorsKeyOutranksTheRecyclers) {
   ASSERT_NE(rig.hosts[0]->host_key, PublicKey{});
   const NewHost by_hand = make(0);
   restart_warden([&] {
-    for (u8 host = 1; host < rig.hosts.size(); ++host) rig.hosts[host]->host_key = {host};
-    for (u8 host = 0; host < rig.hosts.size(); ++host)
+    for (u8 host = 1; host < static_cast<u8>(rig.hosts.size()); ++host) rig.hosts[host]->host_key = {host};
+    for (u8 host = 0; host < static_cast<u8>(rig.hosts.size()); ++host)
       rig.settings.hosts[host].key = rig.hosts[host]->host_key;
   });
   rig.run_for(2s);
