@@ -100,6 +100,12 @@ Time Driver::connect() {
     const GatewayId id = gateways_[fleet_.size()];
     fleet_.add(id, *setting_.local.key(id), setting_.is_impatient);
   }
+  // Spare doors are dialled last, and their handshakes would otherwise fall into the load.
+  std::size_t with_all_doors = 0;
+  for (std::size_t index = 0; index < fleet_.size(); ++index)
+    with_all_doors += fleet_[index].router().has_all_doors() ? 1 : 0;
+  if (with_all_doors > with_all_doors_) last_started_ = loop_.now();
+  with_all_doors_ = std::max(with_all_doors_, with_all_doors);
   const Duration idle = loop_.now() - last_started_;
   for (std::size_t index = 0; index < fleet_.size(); ++index) {
     const Gateway& gateway = fleet_[index];

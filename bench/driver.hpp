@@ -92,7 +92,8 @@ class Driver {
   RowReader queue_;
   Watch queue_watch_;
   std::deque<Row> rows_;
-  Time last_started_;
+  Time last_started_;  // or when a gateway last got all its doors
+  std::size_t with_all_doors_ = 0;
   RouterCounts counts_at_start_;
   Calls calls_;  // by due time
   std::size_t waiting_captures_ = 0;
