@@ -41,6 +41,36 @@ Trials take minutes at a gateway that seldom pays. So the first choice goes by T
 ## Queries
 All retries share one pause, which grows only once f+1 doors have failed a query. With that alone, a backlog of look-ups would sit out pauses of 8 s after an overload. So each answer lets one resting query go at once.
 
+## On real processes
+A quiet 32-core AMD EPYC, one compilation, disks in memory, and **one run each.** 7164d066 did not run beside them. Every answer across sites was checked. Times are in ms.
+
+| At peak | p50 | p99 | Longest | Sends a row | With probes and retries |
+|---|---|---|---|---|---|
+| Across sites for 30 s, two seats silent from 5 s on | 100 | 227 | 1,026 | 1.019 | 1.030 |
+| The same under `flood-carefully` | 109 | 344 | 1,146 | 1.030 | 1.052 |
+| One site, two seats of seven silent, and the leader killed | 11 | 1,196 | 1,457 | 1.019 | 1.06 |
+| One site, 13 seats, no rebuild | 23 | 52 | 123 | 1.021 | 1.03 |
+| The same with a period of 26 s; the host withheld 1.5 cores | 75 | 901 | 1,834 | 1.044 | 1.14 |
+
+Across sites, p99 was 525 in the attack's first 5 s, and 126 to 169 after that beside silent seats. In the third row only four seats were left until the leader was back, so no gateway could do better.
+
+**Thirteen seats are still worse than in 7164d066,** whose one quiet run had 573. With f+1 doors and hedges they had 2,196 to 3,342. The last two rows show that the rest comes with the rebuilds, in which a gateway makes five handshakes in place of two.
+We did not tell those from the rebuilds' other work.
+
+**An overload that does not end.** Runs A and B ran side by side, on 12 cores each. The relays that make the distances took 2.3 of the seats' 8 cores, and thousands of spare doors were still being dialled when the load began.
+So all of these were over capacity from their first second, and none became calm. They show only what lateness adds.
+
+| | A: p50 | p99 | Sends a row | All messages | B: p50 | p99 | Sends a row | All messages |
+|---|---|---|---|---|---|---|---|---|
+| A timer | 1,655 | 7,799 | 1.13 | 1.17 | 6,488 | 20,972 | 1.39 | 1.63 |
+| Invitations | 1,704 | 9,306 | 1.08 | 1.18 | 6,488 | 23,593 | 1.11 | 1.52 |
+| Invitations, and no regard for distance | 1,130 | 7,995 | 1.08 | 1.17 | 3,965 | 13,238 | 1.03 | 1.39 |
+
+- **Invitations again cut the copies, and bought no latency.** We kept them since a copy is ordered and executed by every replica, and a question costs only one door.
+- **The nearest door is the wrong one in an overload.** All gateways of this benchmark are at one place, so two seats had 71% of them. At peak with cores to spare, an earlier draft had a p50 of 123 with the nearest door, and 152 without.
+- In B the retries of queries were 0.16 to 0.20 of those messages. After 30 s of being overdue, the exchange made 300 dials a second, as it is meant to.
+- Two more such runs, at 9,000 a second, had 1.08 sends a row under `flood-carefully` and a stall, and 1.13 with 12,000 gateways, censoring doors and a surge. The first never became calm, and the second did after 21 s.
+
 ## What went wrong
 - A free rider that had just lost a race then answered its trial's copy, and was pardoned. A trial now ends if its door is demoted meanwhile.
 - The winner's time fed the usual latency also after a stall, so the next stall's copy seemed to be in time.

@@ -25,6 +25,18 @@ The host withheld between 0 and 10 cores, and latency followed that more than th
 | Sends a row | 1.10 to 1.15 | 1.14 when little was withheld; else 1.26 to 1.35 |
 | Changes of leader under the flood | 4, 2, 4 | 2, 0, 0 |
 
+**Later, on a quiet machine,** with three runs each. Times are the median p99 and the worst, in ms.
+
+| | 7164d066 | With f+1 doors |
+|---|---|---|
+| Run A at 20,000 a second | 2,982 and 4,325 | 1,114 and 1,163 |
+| Its sends a row; dials; calm after | 1.32; 67,000; never, three times | 1.19; 157; 34 s, never, 3 s |
+| Run B | 7,995 and 42,467. Two runs lost cores to the host, and the quiet one had 5,439 | 4,784 and 6,357 |
+| Its sends a row; dials; calm after | 1.26; 72,350; never, 28 s, never | 1.34; 281; 12, 16 and 20 s |
+| 13 seats on one site at peak, with a period of 26 s: every run's p99 | 573 when quiet; 5,571 and 53,477 with cores withheld | **2,196, 3,179 and 3,342,** all quiet |
+
+[Races and trials](races-and-trials.md) took up the copies and the thirteen seats.
+
 **What we take from it.**
 - In the two pairs with equal theft, the new p99 was 2.1 and 1.4 times the old. It sent twice as many extra rows there.
   The likely cause is that [a hedge now reaches f open doors](no-dials-for-lateness.md#what-it-costs), where it mostly reached one. That was not traced.
