@@ -6,6 +6,17 @@ namespace {
 // A reader that nobody waits for ends after these two.
 constexpr Duration poll_wait = 10s;
 constexpr Duration poll_timeout = 10s;
+// From a mark that is further back, reading the feed could cost more than fetching the offer.
+constexpr u64 max_positions_back = 20'000;
+constexpr std::size_t max_marks = 256;
+
+// The last that is not after the position, and is near it.
+template <class Value>
+Value* nearest(std::map<Position, Value>& places, Position position) {
+  const auto later = places.upper_bound(position);
+  if (later == places.begin() || position - std::prev(later)->first > max_positions_back) return nullptr;
+  return &std::prev(later)->second;
+}
 
 std::optional<Position> hold_ended_by(const Entry& entry) {
   if (entry.verdict != Verdict::ok) return std::nullopt;
@@ -20,10 +31,29 @@ std::optional<Position> hold_ended_by(const Entry& entry) {
 void OfferWatch::await_end(Position offer, Time deadline, OnRead<StatementLine> done) {
   const SharedWaiter waiter = Waiter<ReadReply<StatementLine>>::make(
       gateway_.deadlines(), deadline, tl::unexpected(ReadError::unavailable), std::move(done));
+  place(offer, waiter, deadline);
+}
+
+void OfferWatch::place(Position offer, const SharedWaiter& waiter, Time deadline) {
+  if (!waiter->is_waiting()) return;
+  if (const SequenceNumber* sequence = nearest(marks_, offer)) return read_on(*sequence, {{offer, waiter}});
+  if (auto* waiting = nearest(fetches_, offer)) return waiting->push_back({offer, waiter, deadline});
+  fetches_[offer];
   gateway_.entry_at(offer, deadline, [this, offer, waiter](const ReadReply<PageEntry>& found) {
-    if (!found) return waiter->tell(tl::unexpected(found.error()));
-    read_on(found->view.sequence_of(gateway_.member().value_or(0)), {{offer, waiter}});
+    const std::vector<Unplaced> others = std::move(fetches_.extract(offer).mapped());
+    if (found) {
+      mark(*found);
+      read_on(found->view.sequence_of(gateway_.member().value_or(0)), {{offer, waiter}});
+    } else {
+      waiter->tell(tl::unexpected(found.error()));
+    }
+    for (const Unplaced& other : others) place(other.offer, other.waiter, other.deadline);
   });
+}
+
+void OfferWatch::mark(const PageEntry& event) {
+  if (marks_.size() == max_marks) marks_.erase(marks_.begin());
+  marks_[event.position] = event.view.sequence_of(gateway_.member().value_or(0));
 }
 
 void OfferWatch::read_on(SequenceNumber after, Waiters waiters) {
@@ -44,6 +74,7 @@ void OfferWatch::take(SequenceNumber after, const ReadReply<FeedEvents>& page) {
     for (const auto& [offer, waiter] : waiters) waiter->tell(tl::unexpected(page.error()));
     return;
   }
+  if (page && !page->entries.empty()) mark(page->entries.back());
   for (const PageEntry& event : page ? std::span(page->entries) : std::span<const PageEntry>()) {
     if (event.view.head.type == static_cast<u8>(EntryType::transfer)) continue;
     const auto entry = decode_view(event.view);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "client/core/gateway.hpp"
 
@@ -23,6 +23,10 @@ class OfferWatch {
   using SharedWaiter = std::shared_ptr<Waiter<ReadReply<StatementLine>>>;
   using Waiters = std::multimap<Position, SharedWaiter>;
 
+  // Finds a place in the feed that is a little before the offer. Fetching each offer for that would bound a
+  // gateway to about 400 a second.
+  void place(Position offer, const SharedWaiter& waiter, Time deadline);
+  void mark(const PageEntry& event);
   // No entry up to `after` has ended any of these offers.
   void read_on(SequenceNumber after, Waiters waiters);
   void take(SequenceNumber after, const ReadReply<FeedEvents>& page);
@@ -30,6 +34,13 @@ class OfferWatch {
   Runtime& runtime_;
   Gateway& gateway_;
   std::map<SequenceNumber, Waiters> readers_;  // by where each has asked the feed to go on
+  std::map<Position, SequenceNumber> marks_;   // of some recent events
+  struct Unplaced {
+    Position offer = 0;
+    SharedWaiter waiter;
+    Time deadline;
+  };
+  std::map<Position, std::vector<Unplaced>> fetches_;  // with the later offers that wait for each one's mark
 };
 
 }  // namespace keelhold

@@ -132,5 +132,19 @@ TEST_F(RoutedPayments, EachOfferIsToldItsOwnEndFromTheFeed) {
                       {early, capture}, {rejected, void_hold}, {accepted, capture}, {expired, expiry}}));
 }
 
+TEST_F(RoutedPayments, ManyOffersCostNoMoreQueriesThanAFew) {
+  std::vector<Position> offers(100);
+  for (Position& offer : offers) offer = execute(gateway(), sealed(order(60)));
+  for (const Position offer : offers) execute(other, AcceptOffer{offer, 3});
+  const u64 queries = gateway()->router().counts().queries;
+  std::size_t ended = 0;
+  for (const Position offer : offers)
+    payments().offers().await_end(offer, in(1min),
+                                  [&](const auto& end) { ended += end.value().entry.moves_money(); });
+  run_for(5s);
+  EXPECT_EQ(ended, offers.size());
+  EXPECT_LT(gateway()->router().counts().queries - queries, 10U);
+}
+
 }  // namespace
 }  // namespace keelhold::fakes
