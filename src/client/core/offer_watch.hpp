@@ -23,8 +23,8 @@ class OfferWatch {
   using SharedWaiter = std::shared_ptr<Waiter<ReadReply<StatementLine>>>;
   using Waiters = std::multimap<Position, SharedWaiter>;
 
-  // Finds a place in the feed that is a little before the offer. Fetching each offer for that would bound a
-  // gateway to about 400 a second.
+  // Finds a place in the feed that is a little before the offer. Fetching each offer for that would take a
+  // query each, and a gateway has few of those in flight.
   void place(Position offer, const SharedWaiter& waiter, Time deadline);
   void mark(const PageEntry& event);
   // No entry up to `after` has ended any of these offers.
