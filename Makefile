@@ -95,6 +95,7 @@ soak: spare-seats test-programs test-tools
 	build/bin/keelhold-sim --restores --seeds 1..5000
 	build/bin/keelhold-sim --spares --restores --seeds 1..1000
 	build/bin/keelhold-sim --spares --seeds 1..5000
+	build/bin/keelhold-sim --fresh-hosts --seeds 1..1000
 	build/bin/keelhold-sim --seeds $(SEEDS)
 
 mutants: test-tools
