@@ -78,3 +78,7 @@ The longest stall of all runs took 263 ms.
 2. Send fewer and larger messages between doors and replicas.
 3. Keep the leader through an overload.
 4. Add a spare seat, so that a slow host is not in every quorum.
+
+## The questions after those changes
+Gateways now [ask before they copy](races-and-trials.md), [slots follow the load](slots-that-follow-the-load.md), [a leader is not blamed for slow seats](a-leader-in-an-overload.md), and a cluster may have [spare seats](spare-seats.md).
+None of that has met 120,000 a second, which one machine cannot offer. Does the same layout now carry it, also beside two hostile seats? Where does the time go now? And do nine seats hide the slow hosts?
