@@ -9,7 +9,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [C980: A hostile warden makes honest seats look broken into](c980-a-warden-raises-forbidden-address-elsewhere.md)
 - [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
 - [G880: One dead witness stops a seat, if another has never had a copy](g880-a-witness-that-never-had-a-copy.md)
-- [G940: A reboot during a rolling upgrade stops payments](g940-a-reboot-in-a-rolling-upgrade.md)
 - [G1120: After a power cut, a seat that is only partly restored stops the cluster](g1120-a-half-restored-seat-after-a-power-cut.md)
 - [G1220: After a recovery past a hole, an intact key cache pays no text key](g1220-text-keys-after-a-recovery-past-a-hole.md)
 - [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
@@ -20,12 +19,8 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [R1231: A stop after many restores raises no alarm that names `recover`](r1231-no-alarm-names-recover.md)
 - [R1440: Under a short period, an overload that all seats share ends leases](r1440-an-overload-outlasts-a-short-slack.md)
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
-- [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
 - [S1380: Hidden lanes depose an honest leader at the furthest site](s1380-hidden-lanes-depose-a-far-leader.md)
-- [S1520: After a stall, doors that vanish are replaced late](s1520-a-stall-hides-doors-that-vanish.md)
-- [S1540: False roll calls bring a hostile seat the lead for good](s1540-false-roll-calls-win-the-lead.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
-- [T1561: The scenario of slow sources passes only in most seeds](t1561-a-laggards-ninth-reply.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
 
 ## Ordering
@@ -58,6 +53,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S431: After a surge on a starved machine, leases end](s431-a-surge-on-a-starved-machine-ends-leases.md)
 - [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
 - [S883: Slow syncs and packet loss stopped release 0.1.0](s883-slow-disks-and-lossy-links-rerun.md)
+- [S1540: False roll calls bring a hostile seat the lead for good](s1540-false-roll-calls-win-the-lead.md)
 - [W53: A leader backdates entries](w53-a-leader-backdates-entries.md)
 
 ## The ledger
@@ -82,6 +78,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [G686: Replacing witnesses' dead hosts does not end the stall](g686-replacing-dead-witnesses-does-not-end-the-stall.md)
 - [G711: A final copy is lost without a crash, and the cluster stays stopped](g711-a-final-copy-is-lost-without-a-crash.md)
 - [G910: `confirm-disks` misses a new warden's inherited disk](g910-confirm-disks-misses-an-inherited-disk.md)
+- [G940: A reboot during a rolling upgrade stops payments](g940-a-reboot-in-a-rolling-upgrade.md)
 - [G1019: After a power cut, one seat from an old snapshot stops the cluster](g1019-one-old-seat-after-a-power-cut.md)
 - [G1210: Putting two restored seats' true volumes back stops the cluster for good](g1210-true-volumes-put-back-at-two-seats.md)
 - [R9: A bad sector hides later blocks](r9-a-bad-sector-hides-later-blocks.md)
@@ -292,7 +289,9 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [G1141: While payments are refused, the second health check says 200](g1141-a-second-health-check-says-200.md)
 - [G1205: The C++ example never pays in a long book](g1205-the-example-never-pays-in-a-long-book.md)
 - [G1360: A lost answer makes every payment wait for history](g1360-a-lost-answer-makes-payments-wait-for-history.md)
+- [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
 - [S1180: After an overload, a gateway's payments wait behind its member's statements](s1180-payments-wait-behind-statements.md)
+- [S1520: After a stall, doors that vanish are replaced late](s1520-a-stall-hides-doors-that-vanish.md)
 - [S1640: A seat that ignores a long page slows it by seconds for each 16 entries](s1640-a-silent-seat-slows-a-long-page.md)
 - [W2: A key that names no gateway pays again through the member's other one](w2-a-key-that-names-no-gateway-pays-twice.md)
 - [W37: A key in quotation marks is taken for the key without them](w37-a-key-in-quotes-is-another-key.md)
@@ -471,6 +470,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [T1232: A feed outruns the journal that the simulator checks it by](t1232-a-feed-outruns-the-simulators-journal.md)
 - [T1324: Two tests of `recover` were made milder after they failed](t1324-two-tests-of-recover-were-made-milder.md)
 - [T1463: A restart in the harness counts a crash](t1463-a-restart-in-the-harness-counts-a-crash.md)
+- [T1561: The scenario of slow sources passes only in most seeds](t1561-a-laggards-ninth-reply.md)
 - [W602: The tests against an earlier release never ran](w602-the-tests-against-a-release-never-ran.md)
 
 ## Outboxes, which are gone
