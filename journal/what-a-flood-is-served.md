@@ -91,8 +91,39 @@ Across sites, where the seats have 8 cores, p50 and p99 were 381 and 4,325 ms in
 With the new rules switched off by their mutants, they were 344 and 1,130. Vaults took 1.5 cores in all three, against 0.4 beside silent seats: this attack's look-ups read as many chunks as a vault allows.
 We did not find out how much of the latency comes from the shared processors. So **against a tuned attacker these rules gain little, and the root is not gone.**
 
+## A second profile
+Seven seats on 12 cores, disks in memory, 4,000 payments a second for 18 s, one run each. These are the only runs in which the host withheld under a quarter of a core. In others it withheld 3 to 8, and even silent seats gave a median of 46 ms.
+Times are the five honest seats' ms of a processor in each second.
+
+| | p50 / p99 | All | Vaults | Voting | Execution and log | Replicas' bulk threads |
+|---|---|---|---|---|---|---|
+| Two silent | 10 / 28 | 4,220 | 100 | 2,130 | 280 | 30 |
+| `flood-steadily`, before | 57 / 137 | 6,620 | 1,220 | 2,430 | 840 | 600 |
+| Look-ups charged by their bytes | 47 / 122 | 6,050 | 540 | 2,570 | 640 | 690 |
+| `flood-carefully`, before | 12 / 49 | 5,490 | 620 | 2,390 | 390 | 290 |
+| Look-ups charged by their bytes | 13 / 60 | 5,210 | 530 | 2,330 | 370 | 240 |
+
+**The largest cost was a look-up that was priced by its chunks alone.** A request of a few bytes for 256 entries reads two chunks, and brings back each entry with its path. Another seat's look-ups now cost what they read and send, at the rate for copies.
+That more than halves the vaults' work under the tuned attack, and **gains nothing measurable in latency.** A seat whose own vault is down now gets about a sixth as many chunks from each other vault (calculated). Its gateways can use other doors.
+
+**What holds payments up at this load is probably the lanes.** The median stayed high with 2.5 cores idle, and execution did over twice its work. By the code, a seat may carry whatever part of 40,000 requests a second the others leave, paid or not, and the pause for a seat without payments begins only at 1,000 payments a second for each seat.
+So a lightly loaded cluster gives a flooder more than one at peak does. That room is what lets one last door carry the peak.
+
+**`equivocate` costs its rebuilds and its rival batches.** In a run of 36 s its seats were rebuilt 20 times, nearly all at the start, until their tokens were spent. The median was about 30 ms then, though the host withheld a core, and 16 for the next 14 s. The p99 of a typical 100 ms was then 28, against 15 beside silent seats.
+The median rose to 21 to 33 in the last 10 s, which we did not trace.
+
+**Still no single rule.** We looked for one twice more.
+
+| Rule | Why not |
+|---|---|
+| A burst for what an honest seat needs only now and then, and a low rate after it | An attacker spends the burst again whenever it is full. Unless that is under 1% of the time, p99 is as before |
+| Each first copy earns one repeat | At peak the first copies come to about as much as the repeats do now |
+| Unpaid requests only in proportion to the seat's own payments | The nearest to paying for what it gets, and the next to try. But a last door may have to carry a peak of copies or reads (`LaneShares.OneSeatAloneHasRoomForThePeak`) |
+
+The targets for `flood-carefully` at peak are not shown: that takes 32 quiet cores.
+
 ## What is left
-- **Look-ups that read chunks** still get 1,000/f chunks a second from each vault, for ever.
+- **Look-ups that find nothing, or only a refusal,** are still read at 1,000/f a second by each vault, for ever.
 - **Repeats at the supplier** are the largest part at a replica: 10 MB/s of batches and 10/f of pieces, for ever, from each source. An honest seat needs a burst, and no such rate.
 - **10,000 unpaid requests a second** can fall only together with the door's promise to each member. The door would have to tell a member's reads and copies from its payments.
 - A seat's doors are read at 160 MB/s, even if the lane takes none of it. The sender pays as much to send it. No attack does that yet.

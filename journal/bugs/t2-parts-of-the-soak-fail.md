@@ -2,6 +2,22 @@
 
 **Open.** The soak has not been run whole since format 1.
 
+## The five that had never passed, and `hostile_doors`
+Each ran once, unchanged but for the last, at about 3c28ba84, with one compilation. The machine's load was 130 to 240.
+
+| Test | Where | Result |
+|---|---|---|
+| `test_a_far_and_lossy_network_lets_a_seat_be_rebuilt` | 12 cores, beside two others | Passed: p99 at most 1.3 s |
+| `test_losses_one_after_another` | The same | Passed |
+| `test_siege.py`, at seven seats | The same | Passed: the longest wait was 2.5 s |
+| `test_one_seats_slow_or_hung_disk_holds_up_nobody` | The same | Passed: the longest wait was 2.5 s |
+| `test_storm[light-7-hostile]` | 6 shared cores, since it outlasts a turn on the 12 | **Failed** as before: no new verdict in 120 s, under `single-transfers`. An honest leader stayed, and ordered under three blocks a second, through 43 rebuilds. Minutes later the host was withholding half of the cores. 4e94684d then failed in the same round, on the same cores |
+| `test_faults.py[hostile_doors]` | 6 shared cores | Passed, with the change below |
+
+**`hostile_doors` was wrong.** Its follower reads the feed twice, and wanted the same events, but a return whose original could not be read in time has `"unchecked": true` in one reading only.
+That is what the guide promises, and a feed that waited for the check [could be stopped by any member](w1310-a-returns-claim-is-taken-on-trust.md). The follower now reads such an entry again, as the guide says. It must get checked, and nothing but the mark may change.
+We did not count whether the passing run had any.
+
 ## The tests of real processes at b2c66d52
 Of the 237 that need no peak and are not in `test_faults.py`, 160 ran to their end. Up to eight ran at once on eight cores, on a machine with a load of 90 to 530. No checker reported a wrong answer or a loss.
 
@@ -86,6 +102,3 @@ None of the three failures was run again.
 - `power_cuts` verified a receipt in the moment that a warden was replaced. The receipt was refused, as the auditor's guide says, and the driver counts that as a failure.
 
 Not run since the earlier run: seeds above 27,000, `keelhold-sim --day`, `spec/check --deep`, the soak suites of GoogleTest, the drills, the test with over a hundred shards, the long cases of `test_recover_is_killed.py`, and `make lint`.
-
-**Since returns are checked against their originals,** `test_faults.py[hostile_doors]` fails too. Its follower reads the feed twice, and wants the same events. A return whose original could not be read in time has `"unchecked": true` in one reading only.
-In two runs that was the only difference, no other promise broke, and all 250,000 rows were answered. The test is unchanged. Either the follower reads an unchecked event again, as the guide tells members to, or the feed waits for the check.
