@@ -112,6 +112,7 @@ TEST_F(OneGateway, FilesThatQueueAtEveryDoorAreRarelySentTwice) {
   constexpr u64 size = 100;
   for (u64 file = 0; file < files; ++file) pay_all(std::vector<Payment>(size, {0, 1, 1}));
   EXPECT_LT(gateway()->router().counts().operations_sent, files * size * 11 / 10);
+  EXPECT_LE(gateway()->router().counts().races, 2U);
 }
 
 }  // namespace
