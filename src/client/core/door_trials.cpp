@@ -24,9 +24,10 @@ bool DoorTrials::is_spare(const Route& route) const {
 }
 
 std::optional<DoorTrials::Pick> DoorTrials::pick(const Digest& request, std::size_t operations) {
+  ++requests_;
   operations_ += operations;
   // Two of every five, so that the primary is timed in the same seconds.
-  if (++requests_ < requests_between_trials || requests_ % 5 % 3 != 0) return std::nullopt;
+  if (requests_ < requests_between_trials || requests_ % 5 % 3 != 0) return std::nullopt;
   const DoorRanking& ranking = pool_.ranking();
   if (!trial_) {
     const auto route = ranking.next_to_try(pool_.routes());
