@@ -9,6 +9,7 @@ from harness import Cluster, keelhold, stores
 from harness.changeover import kill_at_move
 from harness.disks import empty
 from harness.findings import kept_entries
+from harness.machines import admin
 from harness.waiting import wait_until
 
 
@@ -94,6 +95,13 @@ def test_files_that_are_not_a_recoverys_own_stay(stopped):
         rescued = shutil.copytree(stopped.dir / "hosts/seat0-replica0/disks", stopped.dir / name)
         expect_refusal(stopped, f"{rescued} is in the way")
         shutil.rmtree(rescued)
+    (kept := stopped.dir / f"lost-{admin('show', stopped.dir / 'genesis')['cluster'][:8]}").mkdir()
+    shutil.copy(stopped.dir / "genesis", kept)
+    expect_refusal(stopped, f"{kept} is in the way")
+    shutil.rmtree(kept)
+    misnamed = (host := stopped.dir / "hosts/seat1-replica0").rename(host.with_name("seat0-replica9"))
+    expect_refusal(stopped, f"{misnamed}/disks/0 is a disk")
+    misnamed.rename(host)
     assert kept_entries(stopped.json("recover")) == 1
 
 
