@@ -10,8 +10,9 @@ namespace keelhold {
 // the Greeting's lease with the key that `on_up` reports.
 class DoorConnection : public Link<FromDoor, ToDoor> {
  public:
+  // A gateway may send its whole window of 256 requests in one turn, and what does not fit is lost.
   static constexpr FrameLimits frame_limits{.frame_bytes = limits::from_door_bytes,
-                                            .send_queue_bytes = 1 * mib};
+                                            .send_queue_bytes = 256 * limits::to_door_bytes};
 
   DoorConnection(EventLoop& loop, Handshaker& handshaker, const Address& door, const SigningKey& key,
                  Handlers handlers, Urgency urgency = Urgency::usual, Bytes hello = {})

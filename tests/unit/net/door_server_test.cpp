@@ -28,6 +28,7 @@ class DoorServers : public testing::Test, public CallerLogic {
   void on_caller_down(CallerId caller) override { EXPECT_EQ(keys.erase(caller), 1U); }
   void on_caller_message(CallerId caller, ToDoor message) override {
     EXPECT_TRUE(keys.contains(caller));
+    if (std::holds_alternative<Submit>(message)) return void(++requests);
     door->send(caller, DoorStanding{.query = std::get<Probe>(message).query});
   }
 
@@ -75,6 +76,7 @@ class DoorServers : public testing::Test, public CallerLogic {
   std::unique_ptr<DoorServer> door;
   std::map<CallerId, PublicKey> keys;
   CallerId newest = 0;
+  int requests = 0;
   std::list<Caller> callers;
 };
 
@@ -110,6 +112,16 @@ TEST_F(DoorServers, CallersThatKeepComingBackAreServedByAnotherThread) {
     EXPECT_TRUE(round > 0 || threads->size() == 1);
   }
   EXPECT_EQ(threads->size(), 2U);
+}
+
+// S1620
+TEST_F(DoorServers, AWholeWindowOfTheLargestRequestsArrives) {
+  open();
+  Caller& caller = connect(known_key);
+  GatewayRequest request;
+  request.command.body.resize(limits::to_door_bytes - kib);
+  for (int count = 0; count < 256; ++count) ASSERT_TRUE(caller.connection->send(Submit{request})) << count;
+  EXPECT_TRUE(run_until(loop, [&] { return requests == 256; }));
 }
 
 TEST_F(DoorServers, ABurstIsHeldBackAndNotLost) {
