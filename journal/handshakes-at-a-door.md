@@ -27,7 +27,31 @@ The first 20 repeats a second are served as usual, since a command connects once
 | On the background thread | 1,868 | 19,137 | 27,000 | 34,000 |
 | That, and at most 40 a second at a door | 893 | 13,500 | 24,000 | 13,000 |
 
-**None ended the storm.** The third ran beside a neighbour that ended early, so it had more of the machine.
+**None ended the storm.** The third ran beside a neighbour that ended early, so it had more of the machine. So we ran them again at 11,000 a second, and made the third stricter.
+
+| Repeats | p50, ms | p99 | Dials | Never answered |
+|---|---|---|---|---|
+| Like any other call | 1,982 | 13,894 | 25,800 | 0 |
+| On the background thread | 1,491 | 14,025 | 23,800 | 0 |
+| [Every returning caller, at most 40 a second](alternatives/repeats-at-a-fixed-rate.patch) | 762 | 34,079 | 11,700 | 114 |
+
+The background thread takes a quarter off the median, and nothing off the tail. A hard limit halves the dials, but strands gateways, probably those that have hung up on their last honest door.
+All these runs were late from their first second, before any seat fell silent. **Only a new gateway ends this storm.**
+
+## 60,000 gateways and a period of 20 s
+Four seats with three doors each, at 30,000 a second, on a quiet 32-core machine, with gateways that choose doors by races. One run each. The aim is a p99 of 250 ms, and **it is missed by far.**
+
+| | Settled a second | p50, ms | p99 | Dials a second |
+|---|---|---|---|---|
+| As merged | 12,600 to 14,800 | Over 2,000 | Over 24,000 | 8,700 to 9,700 |
+| [Drains of a third of the period that tell their last caller 1 s early, and tag keys on three threads](alternatives/gentler-rebuilds-for-many-gateways.patch) | 22,000 to 26,900 | 1,540 | 9,175 | 7,900 to 9,300 |
+
+The machine is full. Rebuilds need 6,000 handshakes a second, which are about 7 cores at both ends together. The 9,500 that were made took 11.5, and signature checks at replicas 2.5, probably for want of tag keys.
+We blamed the surplus on gateways that dialled another seat when a successor took 600 ms to greet. They no longer do, and it fell only from 10,500. The rest was not traced. The load also begins while gateways are still connecting.
+
+At 13 seats, 6,000 gateways and a period of 26 s, handshakes took 1.8 to 3.3 of 25 cores, and p99 was 524 ms with a draft of the new gateway. So we doubt that handshakes alone had made it 3,000.
+
+A door may now drain for 20 s, not 6. That changes nothing under a period of 24 s. At 8 minutes, a door with 9,000 gateways sends its successor 500 a second in place of 1,500. That is arithmetic, and was not timed.
 
 ## A cheaper handshake was not found
 In memory, on a busy machine, each end takes 370 us. On a door at its limit it takes 570, of which the kernel has a fifth.

@@ -41,3 +41,13 @@ A door now also tells its replica when a caller has hung up, and the replica end
 | Store the branch roots in the object | It would help the first look-up in a chunk too, for 2 bytes an entry and a new format |
 
 **What it does not help.** Look-ups that are spread over far more than 16 million entries seldom meet a chunk twice. [Slow buckets](bugs/r282-statements-starve-on-buckets.md) are as before.
+
+## Across sites
+Seven seats had 8 cores of a quiet machine, and 8,000 gateways 4. They offered 60,000 rows a second for 20 s, and 12,000 before and after. At 22,000 this layout already has a p99 of 2 s. One run each, with every answer checked.
+
+| | Settled a second, once all gateways had connected | Waiting 22 s after the surge | Mean ms from proposal to executed | Changes of leader |
+|---|---|---|---|---|
+| As merged | 38,800 to 51,800 | 2,900, with a p99 of 783 ms | 1,500 | 5 |
+| [Lanes that keep as little as 64 KiB unexecuted](alternatives/short-lanes-in-an-overload.patch) | 30,700 to 43,200 | 156,000 | 880 | 3 |
+
+An overload settles about twice what the cluster carries promptly, because late gateways share signatures. We expected shorter queues at the replicas to gain throughput, through fewer changes of leader. They cost about a sixth of it.
