@@ -141,6 +141,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S26: A replica shuts its seat's doors](s26-a-replica-shuts-its-seats-doors.md)
 - [S200: A door opens before it hears that the replicas are full](s200-a-door-opens-before-it-hears.md)
 - [S462: A door tells every member of a flooder's wait](s462-a-door-tells-all-of-a-flooders-wait.md)
+- [S1620: A gateway with a backlog loses part of each window, and stands still](s1620-a-gateway-loses-part-of-its-own-window.md)
 - [W26: A door's word names a flooder](w26-a-door-names-a-flooder.md)
 
 ## Wardens and hosts
