@@ -96,7 +96,9 @@ void ConnectionPool::send(DoorId id, const ToDoor& message) {
 }
 
 std::pair<Duration, std::size_t> ConnectionPool::preference(Seat seat) const {
-  return {std::max(seats_[seat].distance, nearest_ + same_site), seats_[seat].rank};
+  // In an overload distance hardly counts, and the nearest doors must not have all the gateways.
+  const Duration as_near = nearest_ + std::max(same_site, ranking_.latency() / 16);
+  return {std::max(seats_[seat].distance, as_near), seats_[seat].rank};
 }
 
 void ConnectionPool::sort_routes() {

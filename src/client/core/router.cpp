@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t max_small_operations = 16;
 constexpr Duration max_large_excuse = 1s;
+// The latency decides which doors count as equally near.
+constexpr Duration latency_step = 32ms;
 constexpr Duration backlog_min = 40ms;
 // A request is overdue after three quarters of this at the least, as the gateway's key has it.
 constexpr Duration max_overdue_after = 1s;
@@ -189,8 +191,9 @@ void Router::measure(const PendingRequest& request, DoorId door) {
   timeout_.on_answer(std::max(took - request.allowance, quickest_answer_));
   if (pool_.routes().empty() || pool_.routes().front().door != door) return;
   const bool was_demoted = pool_.ranking().demotion(request.route->seat) > 0;
+  const Duration latency = pool_.ranking().latency();
   pool_.ranking().on_primary_answer(request.route->seat, took);
-  if (was_demoted) pool_.sort_routes();
+  if (was_demoted || latency / latency_step != pool_.ranking().latency() / latency_step) pool_.sort_routes();
 }
 
 void Router::finish(Requests::iterator request, const Answer& answer) {
