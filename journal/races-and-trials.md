@@ -71,6 +71,16 @@ So all of these were over capacity from their first second, and none became calm
 - In B the retries of queries were 0.16 to 0.20 of those messages. After 30 s of being overdue, the exchange made 300 dials a second, as it is meant to.
 - Two more such runs, at 9,000 a second, had 1.08 sends a row under `flood-carefully` and a stall, and 1.13 with 12,000 gateways, censoring doors and a surge. The first never became calm, and the second did after 21 s.
 
+**Runs A and B with 15 cores each,** which makes up for the relays, and with a `bench` that waits for the spare doors. Doors now count as equally near if they differ by under a sixteenth of the latency, which gained this:
+
+| | A: p50 | p99 | Sends a row | All messages | Dials | B: p50 | p99 | Sends a row | All messages | Dials |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Always the nearest | 737 | 3,703 | 1.07 | 1.18 | 142 | 885 | 6,750 | 1.03 | 1.15 | 144 |
+| **Spread when slow** | 258 | 1,769 | 1.04 | 1.09 | 150 | 328 | 5,767 | 1.00 | 1.13 | 143 |
+
+**Calm within 15 s was not shown.** In A, p99 was 513 from 5 s after the trigger on, but one second 17 s after it was not calm. In B it was 890 from 10 s on, and 2,371 again in the last 5 s. The host withheld 0.2 to 0.3 cores, and neither was traced.
+The load's first 10 s had a p99 of 2 s in both.
+
 ## What went wrong
 - A free rider that had just lost a race then answered its trial's copy, and was pardoned. A trial now ends if its door is demoted meanwhile.
 - The winner's time fed the usual latency also after a stall, so the next stall's copy seemed to be in time.
