@@ -6,8 +6,10 @@
 
 **Cause.** A replica of 0.3.0 does not know the roll call. So the two heard neither from f+1 sure seats nor from all, and no handover could commit.
 
-**Rejected.** Counting such a replica as having answered. It may hold the only true lock, so that would bring W720 back.
+**Open.** Only a cure on paper was tried: counting such a replica as having answered. It may hold the only true lock, so that would bring W720 back.
+The stall needs more than f seats to reboot within the one period in which replicas of both releases run. The alarm and the guide name the step that ends it.
 
-**Fix.** 0.4.0 speaks no version of the links before 4, so it never runs beside 0.3.0. Such a cluster upgrades to 0.3.2 first, where the stall remains possible and `confirm-disks` ends it, or it stops to upgrade.
+We also tried to speak no version of the links before 4, so that no replica of 0.3.0 could run beside this release. But a client that was written from [the wire protocol's page](../../docs/developer/wire-protocol.md) speaks version 2, and doors hung up on it.
+So that was taken back. A floor for replicas alone would need a range of versions for each role.
 
-**Tests.** `releases_test.cpp` has the versions, and `test_stored_format.py` upgrades a stopped cluster of 0.3.0.
+**Test.** `test_two_upgraded_seats_reboot_beside_a_replica_that_knows_no_roll_call` is expected to fail. It needs the programs of both releases, so only `make soak` runs it.

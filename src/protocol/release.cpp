@@ -12,8 +12,7 @@ std::string Release::name() const {
   return fmt::format("{}.{}.{}", number[0], number[1], number[2]);
 }
 
-// Versions 3 and 4 of the links came with no new rules. Nothing older than 4 is spoken: such a replica may
-// answer no roll call, and would hold up the others.
+// Versions 3 and 4 of the links came with no new rules.
 constexpr u16 links_lead = 2;
 
 u16 Release::newest_ledger() const {
@@ -22,7 +21,7 @@ u16 Release::newest_ledger() const {
 
 Release this_release() {
   return {{KEELHOLD_MAJOR, KEELHOLD_MINOR, KEELHOLD_PATCH},
-          {first_ledger_version + links_lead, newest_ledger_version + links_lead}};
+          {first_ledger_version, newest_ledger_version + links_lead}};
 }
 
 }  // namespace keelhold

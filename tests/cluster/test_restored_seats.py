@@ -5,7 +5,10 @@ import time
 import pytest
 from test_old_disks import Site, stop_for_a_copy
 
-from harness import PATIENCE_S, paused, wait_until
+from harness import KEELHOLD, PATIENCE_S, Cluster, keelhold, paused, wait_until
+from harness.fixtures import needs_release, release_at
+from harness.known_bug import expect, known_bug
+from harness.programs import run
 
 SEVEN = pytest.param(7, marks=pytest.mark.soak)
 # No alarm names `recover` until the cluster has stood still for this long.
@@ -102,3 +105,42 @@ def test_a_seat_from_before_its_rebuilds_holds_up_nobody_after_a_power_cut(clust
     cluster.wait_until_whole()
     load.finish()
     cluster.verify()
+
+
+class FoundedBeforeTheRollCall(Cluster):
+    def run(self, command, *arguments, **options):
+        if command == "up":
+            return run(release_at("155ac875"), [command, "--dir", self.dir, *arguments], check=True)
+        return super().run(command, *arguments, **options)
+
+
+@needs_release
+@known_bug("G940")
+def test_two_upgraded_seats_reboot_beside_a_replica_that_knows_no_roll_call(new_cluster, request):
+    cluster = new_cluster(FoundedBeforeTheRollCall)
+    site = Site(cluster, request)
+    load = cluster.start_load()
+
+    def speaks(seat):
+        return (cluster.seat(seat).get("release") or {}).get("newest_version", 0)
+
+    old = speaks(2)
+    # Only so that seat 2 is the last to be rebuilt.
+    with paused([cluster.warden(2)]):
+        keelhold("admin", "approve-images", "--dir", cluster.dir, "--images", KEELHOLD.parent.parent / "images")
+        for seat in (0, 1):
+            while speaks(seat) <= old:
+                cluster.rebuild(seat)
+        cluster.wait_for_progress()
+        site.power_off(site.machines(0, 1))
+    site.boot(site.machines(0, 1))
+
+    served_unaided = answers_within(cluster, 30)
+    if not served_unaided:
+        wait_until("the alarm names the step", lambda: alarm_says(cluster, "heard from seat 2", "confirm-disks --seat 0"))
+        cluster.run("confirm-disks", "--seat", 0)
+    cluster.wait_for_progress()
+    load.finish()
+    cluster.wait_until_whole()
+    cluster.verify()
+    expect(served_unaided, "every seat is up, and nothing is answered")

@@ -51,8 +51,6 @@ TEST(Releases, RunTheLedgersThatTheirLinksImply) {
   EXPECT_EQ((Release{{0, 3, 0}, {2, 2}}).newest_ledger(), 2);
   EXPECT_EQ((Release{{0, 3, 1}, {2, 3}}).newest_ledger(), 2);
   EXPECT_EQ(this_release().newest_ledger(), newest_ledger_version);
-  EXPECT_EQ(common_version(this_release().versions, {2, 4}), 4) << "0.3.2 runs beside it";
-  EXPECT_FALSE(common_version(this_release().versions, {2, 2})) << "0.3.0 answers no roll call";
 }
 
 TEST(Releases, OfASilentSeatAreUnknownAndOnlyFSeatsMayBeIgnored) {
