@@ -18,6 +18,14 @@ std::string_view column(std::string_view text) {
   return text.ends_with(',') ? trimmed(text.substr(0, text.size() - 1)) : text;
 }
 
+// Neither a comment, nor a line of `name,rights,token` without blanks: either would get all rights.
+bool is_lone_token(std::string_view text) {
+  if (text.starts_with('#') || text.find_first_of(" \t\n") != std::string_view::npos) return false;
+  const std::size_t first = text.find_first_of(",;");
+  const std::size_t last = text.find_last_of(",;");
+  return first == last || !parse_rights(text.substr(first + 1, last - first - 1));
+}
+
 }  // namespace
 
 bool is_one_word(std::string_view text) {
@@ -34,7 +42,7 @@ OrProblem<> CallerRights::check(std::span<const std::string_view> any_of) const 
 
 Expected<Access> Access::by_token(std::string_view file) {
   Access access;
-  if (trimmed(file).find_first_of(" \t\n") == std::string_view::npos) {
+  if (is_lone_token(trimmed(file))) {
     KEELHOLD_TRY(access.add(trimmed(file), {}));
     return access;
   }
