@@ -16,6 +16,7 @@ The measured delay did not help, presumably because a seat that is short of batc
 - **They do not stop.** A restarted seat that can vote only in another view, beside f hostile seats that claim to be content, looks just like a slow one. And the backstop stays a bound that no flaw in the votes can lift.
 - **They run at full speed when a change may help:** a seat wishes for one, and the rest that are present are no quorum. A restarted seat knows that it is barred, so it wishes in the usual time.
 - **The bound on proposals is untouched,** so an overload lets no leader censor, and a slow leader gains nothing. It kept its place at the same lateness as before, at three sites.
+- **With spare seats it takes f+k+1 preparers.** The first version took f+1. Those can be a hostile leader and a seat that is down, who alone have a batch. That was found by reading, and no test shows it.
 
 | Simulated | Before | After |
 |---|---|---|

@@ -400,7 +400,7 @@ Time Agreement::awaits_seats_since(Height height) const {
   if (found == slots_.end() || !found->second.round) return never;
   const Round& round = *found->second.round;
   if (before_restart_.covers(round.ballot)) return never;
-  const bool is_adopted = preparers(found->second, round.ballot).count() >= context_.cluster.weak_quorum();
+  const bool is_adopted = preparers(found->second, round.ballot).count() >= context_.cluster.blocking_set();
   return is_adopted || height <= decided_ ? round.accepted_at : never;
 }
 

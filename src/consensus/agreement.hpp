@@ -63,7 +63,7 @@ class Agreement {
   // How far the blocks that need nothing more from the leader go without a gap, and within one pipeline.
   Height proposed_through() const;
   Tips proposed_tips() const;
-  // When this replica accepted that block, if it is decided or f + 1 seats have prepared it. The leader can then
+  // When this replica accepted that block, if it is decided or a blocking set has prepared it. The leader can then
   // neither hurry nor hinder it. Otherwise `never`, as when only another view would let this replica vote for it.
   Time awaits_seats_since(Height height) const;
   Height executed() const { return executed_; }
