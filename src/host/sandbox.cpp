@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* bubblewrap = "/usr/bin/bwrap";
 constexpr Duration setup_limit = 10s;
+constexpr Duration trial_limit = 2min;
 
 // The descriptors after the standard three, by number.
 constexpr const char* program_descriptor = "3";
@@ -131,11 +132,14 @@ Expected<> try_sandbox() {
   KEELHOLD_TRY(program);
   const auto inmate = start_confined({"/true", {}, std::move(*program)}, {}, {});
   KEELHOLD_TRY(inmate);
-  if (!inmate->child.wait(setup_limit)) inmate->kill();
+  // Slowness says nothing about whether the sandbox works, and a verdict lasts as long as the agent.
+  const bool has_ended = inmate->child.wait(trial_limit);
+  if (!has_ended) inmate->kill();
   inmate->child.wait(setup_limit);
   const int status = inmate->child.reap();
   inmate->init->wait(setup_limit);
   inmate->init->reap();
+  if (!has_ended) return failure("{} did not end in 2 minutes, so this host may only be overloaded", bubblewrap);
   if (status != 0) return failure("{} failed: {}", bubblewrap, describe_exit(status));
   return {};
 }
