@@ -218,7 +218,7 @@ def summarise(options: argparse.Namespace, figures: dict[str, Any], waits: Waits
         "calm_after_s": calm_from - at_s if calm_from <= max(at_s, options.seconds - STEP_S) else None,
         "stolen_cores": round(statistics.mean(reading["stolen"] for reading in readings.values()), 2),
         **{name: figures[name] for name in ("offered", "unknown", "races", "probes", "hedges", "canaries", "query_retries",
-                                              "view_changes", "hostile_acts", "floor_ms")
+                                            "view_changes", "hostile_acts", "floor_ms")
            if name in figures},
         "over_10_s": waits.long_ones,
     }

@@ -61,7 +61,8 @@ Time BatchAuthenticator::authenticate(Lane::Held& held, bool is_full, Duration s
   const std::vector<Seat> checkers = checkers_of(tip.lane.seat);
   if (std::ranges::find(checkers, context_.seat()) == checkers.end()) {
     // A checker may take a slot to start, and another to tell this replica.
-    const Time overdue = held.arrived + least_check_patience + 2 * slot + 2 * context_.gauge.delay() + 3 * check_time_;
+    const Time overdue =
+        held.arrived + least_check_patience + 2 * slot + 2 * context_.gauge.delay() + 3 * check_time_;
     if (now < overdue) return overdue;
     for (const Seat checker : checkers) {
       if (!summaries_.seat_lists(checker, tip)) excused_until_[checker] = now + excused_for;

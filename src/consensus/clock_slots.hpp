@@ -20,7 +20,9 @@ class ClockSlots {
 
   // Those in which batches are cut and taken up: twice as long again while a JournalRate is busy. No timeout
   // for a leader follows them.
-  ClockSlots for_batches(bool is_busy) const { return is_busy ? ClockSlots(2 * short_slots_, 2 * length_) : *this; }
+  ClockSlots for_batches(bool is_busy) const {
+    return is_busy ? ClockSlots(2 * short_slots_, 2 * length_) : *this;
+  }
 
   Duration length() const { return length_; }
   // 1, 2 or 4.
@@ -39,8 +41,8 @@ class ClockSlots {
 };
 
 // Tells a lane that is busy in nearly every slot from one that carries lone requests. The first keeps to the
-// slots, and is waited for. The second waits for nothing. A longer slot is busy only with as many more requests,
-// so that it takes the same load to be steady in any.
+// slots, and is waited for. The second waits for nothing. A longer slot is busy only with as many more
+// requests, so that it takes the same load to be steady in any.
 class LaneRhythm {
  public:
   void on_batch(const ClockSlots& slots, Time now, std::size_t requests);

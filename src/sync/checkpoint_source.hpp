@@ -9,8 +9,8 @@
 
 namespace keelhold {
 
-// Vouches for a replica's checkpoints to any vault, and sends one to each of its own seat's. A request beyond the
-// rate gets no answer, and the vault asks again.
+// Vouches for a replica's checkpoints to any vault, and sends one to each of its own seat's. A request beyond
+// the rate gets no answer, and the vault asks again.
 //
 // A store takes one checkpoint in a period. So the seat's own vault is offered only one that has every entry
 // from before that period.

@@ -44,7 +44,7 @@ class Storms : public testing::Test {
   }
 
   // The counts of all gateways so far, for each payment.
-  double share_of(u64 RouterCounts::*count_of_one) {
+  double share_of(u64 RouterCounts::* count_of_one) {
     u64 total = 0;
     for (TestGateway& gateway : gateways) total += gateway->router().counts().*count_of_one;
     return static_cast<double>(total) / static_cast<double>(offered_);
