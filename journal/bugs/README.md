@@ -9,6 +9,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [C980: A hostile warden makes honest seats look broken into](c980-a-warden-raises-forbidden-address-elsewhere.md)
 - [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
 - [G880: One dead witness stops a seat, if another has never had a copy](g880-a-witness-that-never-had-a-copy.md)
+- [G940: A reboot during a rolling upgrade stops payments](g940-a-reboot-in-a-rolling-upgrade.md)
 - [G1120: After a power cut, a seat that is only partly restored stops the cluster](g1120-a-half-restored-seat-after-a-power-cut.md)
 - [G1220: After a recovery past a hole, an intact key cache pays no text key](g1220-text-keys-after-a-recovery-past-a-hole.md)
 - [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
@@ -18,8 +19,10 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [R995: `join` is silent about hosts that came later](r995-join-is-silent-about-later-hosts.md)
 - [R1231: A stop after many restores raises no alarm that names `recover`](r1231-no-alarm-names-recover.md)
 - [R1440: Under a short period, an overload that all seats share ends leases](r1440-an-overload-outlasts-a-short-slack.md)
+- [R1761: A killed recycler's program goes on](r1761-a-killed-recyclers-program-goes-on.md)
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
 - [S1380: Hidden lanes depose an honest leader at the furthest site](s1380-hidden-lanes-depose-a-far-leader.md)
+- [S1760: Stalls in a row stretch a gateway's timeout, and hide a silent door](s1760-stalls-stretch-a-gateways-timeout.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
 
@@ -78,7 +81,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [G686: Replacing witnesses' dead hosts does not end the stall](g686-replacing-dead-witnesses-does-not-end-the-stall.md)
 - [G711: A final copy is lost without a crash, and the cluster stays stopped](g711-a-final-copy-is-lost-without-a-crash.md)
 - [G910: `confirm-disks` misses a new warden's inherited disk](g910-confirm-disks-misses-an-inherited-disk.md)
-- [G940: A reboot during a rolling upgrade stops payments](g940-a-reboot-in-a-rolling-upgrade.md)
 - [G1019: After a power cut, one seat from an old snapshot stops the cluster](g1019-one-old-seat-after-a-power-cut.md)
 - [G1210: Putting two restored seats' true volumes back stops the cluster for good](g1210-true-volumes-put-back-at-two-seats.md)
 - [R9: A bad sector hides later blocks](r9-a-bad-sector-hides-later-blocks.md)
