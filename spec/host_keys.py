@@ -40,7 +40,7 @@ def reopened(world: World, state: State) -> World:
 
 
 def written(world: World, **changes: Any) -> World:
-    return reopened(world, State(**world.state._asdict() | changes | {"generation": world.state.generation + 1}))
+    return reopened(world, world.state._replace(generation=world.state.generation + 1, **changes))
 
 
 def reaches(world: World, agent: int) -> bool:

@@ -172,6 +172,8 @@ def test_on_its_own_machine_with_tls_and_a_token(cluster, new_gateway):
                     own / "tls.pem", "-subj", "/CN=gateway", "-addext", "subjectAltName=IP:127.0.0.1"],
                    check=True, capture_output=True)
     identity = ["--gateway", 1, "--key", own / "key"]
+    (own / "comment").write_text("#" * 40 + "\n")
+    (own / "rights").write_text("reader,read," + "r" * 32 + "\n")
     tls, token = ["--tls-cert", own / "tls.pem", "--tls-key", own / "tls.key"], ["--token-file", own / "token"]
 
     for flags, advice in [(["--listen", "0.0.0.0:0"], "--tls-cert"),
@@ -179,6 +181,8 @@ def test_on_its_own_machine_with_tls_and_a_token(cluster, new_gateway):
                           (["--listen", "0.0.0.0:0", *token], "--tls-cert"),
                           (["--listen", "8470"], "127.0.0.1:"),
                           (["--token-file", own / "short"], "openssl rand"),
+                          (["--token-file", own / "comment"], "has no token"),
+                          (["--token-file", own / "rights"], "write a name, rights and a token"),
                           (tls[:2], "--tls-key"),
                           (["--books", "1,x"], "commas"),
                           (["--books", "1,2"], "member 1 has no open book 2"),
