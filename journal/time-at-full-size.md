@@ -82,3 +82,58 @@ The longest stall of all runs took 263 ms.
 ## The questions after those changes
 Gateways now [ask before they copy](races-and-trials.md), [slots follow the load](slots-that-follow-the-load.md), [a leader is not blamed for slow seats](a-leader-in-an-overload.md), and a cluster may have [spare seats](spare-seats.md).
 None of that has met 120,000 a second, which one machine cannot offer. Does the same layout now carry it, also beside two hostile seats? Where does the time go now? And do nine seats hide the slow hosts?
+
+## The second table: e8e508ab
+The same layout with two doors a seat, on other machines, whose hosts withheld less: 3 to 6% of the replicas' cores, where it had been 18 to 20. **So part of the gain is the hosts'.**
+Two machines of one site were 3 ms apart. Each column is one run of 40 or 50 s, with about one handover. An attack began with the load, and took two seats at two sites, of which neither led.
+
+| | 60,000 | 120,000 | Two silent | `flood-carefully` | Nine seats | Nine, two silent |
+|---|---|---|---|---|---|---|
+| Answered | all | all | all | all | all | all |
+| Sends a row | 1.02 | 1.06 | 1.05 | 1.10 | 1.09 | 1.07 |
+| p50, ms: half of the load machines | 89 | 174 | 289 | 492 | 186 | 246 |
+| p99: half of them | 157 | 659 | 1,114 | 1,769 | 1,360 | 975 |
+| p99: 90%; the last | 174; 195 | 721; 737 | 1,163; 1,327 | 1,819; 1,884 | 1,458; 1,475 | 991; 999 |
+| The longest wait | 476 | 2,261 | 5,114 | 7,080 | 3,942 | 2,318 |
+| p50 and p99, over the limit | 2.1; 3.3 | 4.0; 14 | 6.7; 23 | 11; 37 | 4.3; 28 | 5.7; 20 |
+| Leaders deposed | 0 | 0 | 0 | 0 | 1 | 0 |
+
+All but the first column are at 120,000 a second. The limit is still that of seven honest seats. The four runs of seven seats made one journal of 17.7 million entries. It was audited, with one member's balances, and the checker found all 19.2 million answers true.
+The runs of nine seats were verified only by their gateways, and their fifth compilation was a copy of the first.
+
+**The full rate no longer collapses, even under the flood that ended the national run.** But p99 is two to six times the 300 ms that we must reach, and these runs are too short to show that it holds for 20 minutes.
+
+| Stage: mean, and that of the slowest 1%, in ms | 60,000 | 120,000 | Two silent | `flood-carefully` |
+|---|---|---|---|---|
+| Held back in the gateway, or at another door | 0; 3 | 10; **279** | 34; **687** | 84; **944** |
+| Between gateway and door, both ways | 18; 56 | **50**; 152 | **112**; 349 | **161**; 414 |
+| In the door's queue | 5; 4 | 7; 15 | 11; 43 | 29; 193 |
+| Between door and replica, both ways | 17; 35 | 31; 57 | 41; 67 | 50; 70 |
+| Until it is proposed | 25; 34 | 39; 101 | 43; 66 | 82; 168 |
+| Until it is locked and synced | 16; 18 | 41; 70 | 53; 47 | 88; 94 |
+| Until it is decided | 9; 12 | 17; 17 | 19; 18 | 23; 19 |
+| Execution and its queue | 4; 15 | 22; 68 | 32; 43 | 73; 130 |
+
+| Share of the mean machine's cores at 120,000, % | Computing | In the kernel | In the tunnel | Withheld | Idle | Its disk is busy |
+|---|---|---|---|---|---|---|
+| Replica | 27 | 15 | 7 | 3 | 48 | 19 |
+| Door and vault | 31 | 25 | 16 | 12 | 17 | 7 |
+| Door | 16 | 20 | 18 | 12 | 34 | 0 |
+| Load | 20 | 16 | 13 | 8 | 43 | 0 |
+
+The last load machine lost 3.1 of its 6 cores to its host. The others differ by a tenth, so the tail is no longer between machines. It is in seconds that are slow for everybody.
+
+### What stands in the way
+Now single threads are busy, and each second's burst doubles the rate. A thread that is over half busy on average is therefore full in every burst.
+
+| Thread, at 120,000 with nobody hostile | % of a core: the median machine | The busiest 2 s | What to try |
+|---|---|---|---|
+| A load machine's tunnel; a door's | 78; 66 | 85; 79 | They are the test's. Use more door and load machines, or fewer packets for each request |
+| A replica's voting thread | 69 | 93 | Move the reading and checking of batches off it |
+| A replica's executor | 62, and 66 under the flood | 97 | Find what 100 million accounts cost it, and move hashing and results off it |
+| A door's threads | 32 and 20 | 46 | They waited for a core up to 40% of the time, on machines of 3 cores |
+
+- The largest stage of the mean is between gateway and door, which is tunnels and doors' machines. Two silent seats put all gateways on ten doors in place of fourteen, and it doubled.
+- The largest stage of the slowest 1% is the gateway's own queue. Presumably those are the busiest gateways, whose window of requests fills once answers are slow. That was not traced.
+- **Nine seats gained little:** 0.88 of seven's p99 beside silent seats, with four more doors, and they were worse without. A spare hides a slow host, but here all hosts were equally busy. Its worst seconds were the last ten, for no known cause.
+- The simulator does not yet have these hosts: a few that run at half speed, in place of rare stalls on all.
