@@ -68,3 +68,8 @@ What was tried and dropped:
 | A return to an inbox-only member goes to the inbox | An old gateway's return names the account that paid. So a false return can still reach any account. It costs the money, and is shown as false |
 | A new verdict for an unknown routing number | The OpenAPI file lists the reasons, and generated clients refuse any other |
 | The whole directory in one read, renewed every 5 s | 1,024 such reads make a result of 150 MB, and 6,000 gateways would read over a million listings a second. A read has one listing, and the position of the last change |
+
+## What went wrong
+A listing took `ReadResult` from 128 bytes in memory to 144. A declined read is two bytes on the wire, and the codec allows 64 times that.
+So a door could not decode 1,024 declined reads, took every replica for a liar, and answered nobody. Any gateway could have caused it. `StolenGateways.*` found it.
+The door's allowance now follows that size. A gateway reads one result at a time, whose header and signatures make up the difference.

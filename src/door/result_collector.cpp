@@ -33,7 +33,10 @@ std::optional<std::vector<Answer>> prove(const ResultRange& range,
   std::vector<Answer> answers(range.count);
   std::vector<Digest> leaves;
   leaves.reserve(range.count + 2);
-  codec::Reader reader(range.results);
+  // Any gateway can cause a result that is all declined reads, of two bytes each. The codec's own bound is too
+  // low for that, and honest replicas would be taken for liars.
+  const std::size_t densest = range.results.size() / 2 * sizeof(ReadResult);
+  codec::Reader reader(range.results, std::max(codec::Reader(range.results).memory_left(), densest));
   for (Answer& answer : answers) {
     const ByteView start = reader.rest();
     if (!reader.read(answer.result)) return std::nullopt;
