@@ -88,6 +88,8 @@ The load's first 10 s had a p99 of 2 s in both.
 - **A gateway that had not yet had four answers counted as a command,** and exchanged a door after 2 s. So an overload in a load's first seconds made 8,000 gateways dial 700 times a second, which kept it going.
   That came in with f+1 doors. A gateway that has been idle is now no command.
 - A successor's door that took over 600 ms to greet made its gateways dial another seat as well.
+- The last honest door, demoted for its replica's lies, counted as silent, and such a door's try never took the detour to another seat's replica. So each exchange answered only one query.
+  `LastHonestDoor.*` showed it once other changes had shifted its timing. A door with a detour now gets a whole try, until the detour fails once.
 
 ## What it costs
 - A new gateway's first request waits 400 ms at a silent door, where it waited 45 to 90.

@@ -243,8 +243,14 @@ void Queries::send(Asking& asking) {
   if (waits_for_news(asking.query)) return send_waiting(asking);
   if (asking.failures > 0) ++retries_;
   Route route = route_from(asking.next_seat ? asking.next_seat : first_seat_);
-  // A door that is known to be silent gets its try, but no time of its own.
-  while (route.door != pool_.routes().front().door && pool_.ranking().is_silent(route.seat)) {
+  const auto has_detour = [&](Seat seat) {
+    return detour_.source && runtime_.now() < detour_.until && seat == detour_.of_door &&
+           !std::holds_alternative<Probe>(asking.query.question);
+  };
+  // A door that is known to be silent gets its try, but no time of its own. One with a detour may only have
+  // been demoted for its own replica's lies.
+  while (route.door != pool_.routes().front().door && pool_.ranking().is_silent(route.seat) &&
+         !has_detour(route.seat)) {
     send(asking, route.door, std::nullopt);
     route = route_from(route.seat + 1);
   }
@@ -261,10 +267,8 @@ void Queries::send(Asking& asking) {
   if (asking.is_long) timeout = std::max(timeout, std::min(pace_.timeout(), longest_timeout));
   const auto rounds = static_cast<u32>(asking.silences / pool_.routes().size());
   asking.next_try = runtime_.now() + doubled(timeout, rounds, longest_timeout);
-  const bool takes_detour = runtime_.now() < detour_.until && route.seat == detour_.of_door &&
-                            !std::holds_alternative<Probe>(asking.query.question);
   asking.part = asking.silences > 0 ? PagePace::min_part : pace_.part();
-  asking.source = takes_detour ? detour_.source : std::nullopt;
+  asking.source = has_detour(route.seat) ? detour_.source : std::nullopt;
   send(asking, *asking.door, asking.source);
 }
 
