@@ -87,6 +87,9 @@ The load's first 10 s had a p99 of 2 s in both.
 - A query's timeout could pass its own cap, which failed an assertion in any long overload. No simulated test had a long page there, and twelve timed runs were lost to it.
 - **A gateway that had not yet had four answers counted as a command,** and exchanged a door after 2 s. So an overload in a load's first seconds made 8,000 gateways dial 700 times a second, which kept it going.
   That came in with f+1 doors. A gateway that has been idle is now no command.
+- **A query asked other seats' replicas only after an exchange.** With one door hostile and the other's own replica faulty, statements waited 30 to 55 s, where the turns had taken several seconds. The simulator's seed 31 found it.
+  Each connection now gets one such search as soon as a query is overdue, and a search that was of use earns another (`SilentReplicas.*`). After a needless one, the exchange is still the bound.
+- `BadDisks.ADiskThatLacksOnlyALockGetsItBack` took the next commit vote for the newest. It was a repeat of an old one, and the race's copy added a block. No lock was lost. The test now wants a lock for every commit vote.
 - A successor's door that took over 600 ms to greet made its gateways dial another seat as well.
 - The last honest door, demoted for its replica's lies, counted as silent, and such a door's try never took the detour to another seat's replica. So each exchange answered only one query.
   `LastHonestDoor.*` showed it once other changes had shifted its timing. A door with a detour now gets a whole try, until the detour fails once.

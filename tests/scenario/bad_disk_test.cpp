@@ -151,8 +151,9 @@ TEST_F(BadDisks, ADiskThatLacksOnlyALockGetsItBack) {
     return to == 1 && !may_lock && is<Prepare>(message);
   });
   pay();
-  ASSERT_TRUE(next_from<Prepare>(1));
+  const Ballot prepared = next_from<Prepare>(1).value().ballot;
   stage().run_for(20ms);
+  ASSERT_GT(prepared.height, report(1).executed);
   MemoryFiles old;
   old.copy_from(disk(1));
   may_lock = true;
@@ -163,8 +164,16 @@ TEST_F(BadDisks, ADiskThatLacksOnlyALockGetsItBack) {
     const Progress* progress = as<Progress>(message);
     return progress != nullptr && progress->wish > View{};
   });
-  const Ballot committed = next_from<Commit>(1).value().ballot;
+  // It may repeat older votes first, and the gateway's copy of the late payment may add a block.
+  std::map<Height, Digest> committed;
+  stage().on_send = [&](const FakeNode& from, const PeerMessage& message) {
+    if (const Commit* vote = as<Commit>(message); vote != nullptr && from.lease().terms.seat == 1)
+      committed[vote->ballot.height] = vote->ballot.block;
+  };
+  EXPECT_TRUE(eventually([&] { return committed.contains(prepared.height); }));
   cut_power();
+  stage().on_send = nullptr;
+  ASSERT_FALSE(committed.empty());
   heal();
   disk(1).copy_from(old);
   // Otherwise the roll call would bring the lock too, and the witnesses would go untested.
@@ -175,7 +184,11 @@ TEST_F(BadDisks, ADiskThatLacksOnlyALockGetsItBack) {
   const std::vector<SignedViewChange> changes = next_from<NewView>(1).value().changes;
   const auto own = std::ranges::find(changes, 1, [](const auto& one) { return one.endorsement.seat(); });
   ASSERT_NE(own, changes.end());
-  EXPECT_EQ(digest_of(own->change.locks.back().block), committed.block);
+  std::map<Height, Digest> locked;
+  for (const Lock& lock : own->change.locks) locked[lock.block.height] = digest_of(lock.block);
+  EXPECT_EQ(locked[prepared.height], prepared.block);
+  EXPECT_TRUE(std::ranges::includes(locked, committed));
+  EXPECT_EQ(*locked.rbegin(), *committed.rbegin());
   EXPECT_FALSE(has_alarm(1, "votes_lost"));
   EXPECT_TRUE(eventually([&] { return seated(1) > Incarnation{1} && machines(1).is_voting(); }));
   EXPECT_TRUE(settles());

@@ -57,6 +57,7 @@ Queries::Queries(const Cluster& cluster, Runtime& runtime, ConnectionPool& pool,
       pool_(pool),
       timeout_(timeout),
       key_(key),
+      searched_(cluster.seats()),
       pause_(runtime, max_shared_pause),
       urgent_pause_(runtime, max_urgent_pause) {}
 
@@ -101,6 +102,8 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
       first_seat_ = pool_.seat_of(door);
       detour_ = {*first_seat_, source, runtime_.now() + detour_time};
       for_each_tried([this](Asking& other) { other.next_seat = first_seat_; });
+      // Only a search that was of use earns another, so an overload of history adds few copies.
+      if (source) searched_.assign(cluster_.seats(), 0);
     }
     const bool was_news = waits_for_news(asking.query);
     asking_.erase(found);
@@ -163,7 +166,6 @@ Time Queries::first_sent() {
 }
 
 void Queries::ask_other_replicas(Time sent_by) {
-  if (searched_.empty()) return;
   Asking* oldest = nullptr;
   for_each_tried([&](Asking& asking) {
     if (oldest == nullptr || asking.first_sent < oldest->first_sent) oldest = &asking;
