@@ -1,0 +1,26 @@
+# The tests that changed with races, spare seats and payments
+Topic: Checking and measuring
+
+Eight changes were merged within an hour, each tested on its own base. Somebody who wrote none of them then read every changed test.
+
+## What became weaker
+| Test | Before | Now | To do |
+|---|---|---|---|
+| `BuyASilentDoorNoTime` | 45 ms | Deleted | [S1763](bugs/s1763-a-new-gateway-waits-at-a-silent-door.md) |
+| `Replays.RefuseEveryChangedBit*` | Every byte | Skips part of an admission | [W1762](bugs/w1762-the-audit-trusts-who-shares-a-key.md) |
+| `TwoFreeRiders*` | Exactly two copies | Exactly two races | Count the copies again |
+| `ADoorThatHurriesForEachRace*` | The attacker hurries at every copy | Only at a trial's | Have it hurry in races too |
+| `test_spare_seats.py`, which is new | The first reading of `status` is right | Any within 120 s | Refuse a reading that lists too many sites |
+| The simulator's check of a destroyed host, which is new | No file | No process, leased disk or disk set aside | Excuse other files only beside a thief |
+| Three scenarios of [S1540](bugs/s1540-false-roll-calls-win-the-lead.md) | A lone restarted seat votes again unaided; one looked for `seats_awaited` | It is rebuilt; no look for that alarm | Look for the alarm again |
+
+## What only the merged tests found
+- A listing made each read's result larger, so 1,024 declined reads passed the codec's bound, and a door took every replica for a liar. Any gateway could have done that.
+- Refusing old links [hung up on clients of the documented wire protocol](bugs/g940-a-reboot-in-a-rolling-upgrade.md).
+- Twice, a query did not find the way to a sound replica beside a hostile door and a faulty replica.
+
+Each author had run the suites that seemed near the change, since a whole build took a quarter of an hour on the shared machine. None of these failures was in such a suite.
+
+## A cache that lied
+We had put a queue between ccache and the compiler, to bound the load. A source that was edited while its compilation waited was then cached under its old contents, and another checkout failed to link.
+A queue must stand before the hash is taken, or check afterwards that nothing changed.
