@@ -23,8 +23,10 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
 - [S1380: Hidden lanes depose an honest leader at the furthest site](s1380-hidden-lanes-depose-a-far-leader.md)
 - [S1760: Stalls in a row stretch a gateway's timeout, and hide a silent door](s1760-stalls-stretch-a-gateways-timeout.md)
+- [S1763: A new gateway's first request waits 400 ms at a silent door](s1763-a-new-gateway-waits-at-a-silent-door.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
+- [W1762: The audit trusts an admission's list of the gateways that share a founding key](w1762-the-audit-trusts-who-shares-a-key.md)
 
 ## Ordering
 - [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md)
