@@ -125,7 +125,8 @@ u64 LedgerState::open_offers(MemberIndex payer, MemberIndex payee) const {
 
 void LedgerState::count_offer(const HoldRow& offer, int direction) {
   const std::pair parties(accounts_[offer.debit].member, accounts_[offer.credit].member);
-  if ((open_offers_[parties] += direction) == 0) open_offers_.erase(parties);
+  open_offers_[parties] += direction;
+  if (open_offers_[parties] == 0) open_offers_.erase(parties);
 }
 
 void LedgerState::add_member(MemberId member) {

@@ -1,8 +1,11 @@
 // Gateways that seldom pay, at seven honest seats whose answers always take about as long.
 
-#include "unit/client/fake_service.hpp"
+#include <gtest/gtest.h>
 
+#include <iostream>
 #include <list>
+
+#include "unit/client/fake_service.hpp"
 
 namespace keelhold::fakes {
 namespace {

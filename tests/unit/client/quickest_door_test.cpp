@@ -35,8 +35,8 @@ class QuickestDoor : public testing::Test {
   double share_of(Seat seat, Duration span = 10s) {
     std::ranges::fill(service.submits, 0);
     run_for(span);
-    const double share =
-        7.0 * service.submits[seat] / std::accumulate(service.submits.begin(), service.submits.end(), 0.0);
+    const double share = 7.0 * static_cast<double>(service.submits[seat]) /
+                         std::accumulate(service.submits.begin(), service.submits.end(), 0.0);
     std::cout << fmt::format("{:.2f} of an even share\n", share);
     return share;
   }
