@@ -175,7 +175,9 @@ TEST_P(LiesAboutEntries, TheTrueStatementComesFromAnotherDoor) {
 
 TEST_P(LiesAboutEntries, TheTrueOldVerdictComesFromAnotherDoor) {
   corrupt(first_seat());
-  EXPECT_EQ(look_up(paid[3].id).value().position, 3U);
+  const PlacedEntry found = look_up(paid[3].id).value();
+  EXPECT_EQ(found.position, 3U);
+  EXPECT_EQ(std::get<EntryView>(found.entry).head.amount, 10U);
 }
 
 TEST_P(LiesAboutEntries, WithNoHonestDoorNothingIsHandedOver) {
