@@ -18,6 +18,8 @@ Eight changes were merged within an hour, each tested on its own base. Somebody 
 - A listing made each read's result larger, so 1,024 declined reads passed the codec's bound, and a door took every replica for a liar. Any gateway could have done that.
 - Refusing old links [hung up on clients of the documented wire protocol](bugs/g940-a-reboot-in-a-rolling-upgrade.md).
 - Twice, a query did not find the way to a sound replica beside a hostile door and a faulty replica.
+- The simulator's check that no honest replica prepares an unlisted batch was too wide. In one seed a hostile leader forged a tip in a run that its lane had already left, and such a tip orders nothing.
+  The check now passes over a tip only if an earlier, executed block of that epoch took the lane at least as far.
 
 Each author had run the suites that seemed near the change, since a whole build took a quarter of an hour on the shared machine. None of these failures was in such a suite.
 

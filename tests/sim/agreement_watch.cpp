@@ -166,6 +166,7 @@ void AgreementWatch::on_prepare(const Lease& sender, const Ballot& ballot) {
 }
 
 void AgreementWatch::note_contents(const Lease& sender, const PeerMessage& message) {
+  if (const auto* proposal = as<Proposal>(message)) proposed_.try_emplace(digest_of(proposal->block), proposal->block);
   if (is_stolen(sender)) {
     if (const auto* proposal = as<Proposal>(message))
       proposed_by_faulty_.try_emplace(digest_of(proposal->block), proposal->block.tips);
@@ -175,11 +176,23 @@ void AgreementWatch::note_contents(const Lease& sender, const PeerMessage& messa
   }
 }
 
+// An earlier block of the epoch has been executed, and took the lane that far. So the tip orders no batch.
+bool AgreementWatch::is_passed(const Tip& tip, const Ballot& ballot) const {
+  const auto passes = [&](const Tip& other) { return other.lane == tip.lane && tip.id() <= other.id(); };
+  return std::any_of(headers_.begin(), headers_.lower_bound(ballot.height), [&](const auto& executed) {
+    const auto block = proposed_.find(executed.second.block);
+    return block != proposed_.end() && block->second.epoch == ballot.epoch &&
+           std::ranges::any_of(block->second.tips, passes);
+  });
+}
+
 // A batch that is decided is executed unchecked, so an honest replica must have vouched for it.
 void AgreementWatch::check_tips(const Lease& sender, const Ballot& ballot) {
   const auto tips = proposed_by_faulty_.find(ballot.block);
   if (tips == proposed_by_faulty_.end()) return;
-  const auto is_unlisted = [&](const Tip& tip) { return tip.number > 0 && !listed_.contains(tip.digest); };
+  const auto is_unlisted = [&](const Tip& tip) {
+    return tip.number > 0 && !listed_.contains(tip.digest) && !is_passed(tip, ballot);
+  };
   if (std::ranges::any_of(tips->second, is_unlisted))
     stage_.fail("{} prepares block {} with a batch that no honest replica has listed", name_of(sender),
                 ballot.height);

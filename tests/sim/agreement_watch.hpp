@@ -68,6 +68,7 @@ class AgreementWatch {
   void on_commit(const Lease& sender, const Ballot& ballot);
   void on_prepare(const Lease& sender, const Ballot& ballot);
   void check_tips(const Lease& sender, const Ballot& ballot);
+  bool is_passed(const Tip& tip, const Ballot& ballot) const;
   void note_contents(const Lease& sender, const PeerMessage& message);
   void on_view_change(const Lease& sender, const ViewChange& change);
   void check_link(const BlockHeader& earlier, const BlockHeader& later);
@@ -83,6 +84,7 @@ class AgreementWatch {
   std::map<Epoch, Roster> rosters_;
   std::unordered_set<Digest, DigestHash> listed_;  // batches, in honest replicas' summaries
   std::map<Digest, Tips> proposed_by_faulty_;      // by block
+  std::map<Digest, Block> proposed_;
   std::map<Place, Digest> prepared_;
   std::map<Digest, std::map<View, Tally>> tallies_;  // by block
   std::map<std::pair<Epoch, Height>, Ballot> decided_;
