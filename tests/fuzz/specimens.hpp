@@ -7,6 +7,7 @@
 #include "base/codec.hpp"
 #include "fakes/random.hpp"
 #include "protocol/batch.hpp"
+#include "warden/alarms.hpp"
 
 namespace keelhold::fuzz {
 
@@ -27,6 +28,9 @@ void fill(T& value, fakes::Random& random) {
     fill(header, random);
     fill(requests, random);
     value = Batch(header, requests);
+  } else if constexpr (std::is_same_v<T, Alarm>) {
+    fill(value.name, random);
+    fill(value.detail, random);
   } else if constexpr (codec::is_a<T, std::optional>) {
     fill(value.emplace(), random);
   } else if constexpr (codec::is_a<T, std::shared_ptr>) {
