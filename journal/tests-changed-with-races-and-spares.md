@@ -23,6 +23,17 @@ Eight changes were merged within an hour, each tested on its own base. Somebody 
 
 Each author had run the suites that seemed near the change, since a whole build took a quarter of an hour on the shared machine. None of these failures was in such a suite.
 
+## Failures on a starved machine
+The host withheld a third of the cores while the tests of real processes ran. These failed once.
+
+| Test | Cause |
+|---|---|
+| `test_a_new_gateway_finds_doors_on_added_hosts` | Agents took a slow trial of the sandbox for a missing sandbox, which is fixed |
+| `test_a_refill_that_is_cut_short…`, and `test_a_period_costs_the_same…` twice | `up --history` timed out. The code from before these changes was as slow beside it |
+| `test_damage_in_all_seats_but_one…` | A vault and its successor both repaired, and the test wants one line for each segment. That race is still in the test |
+| `test_no_data_race_through_rebuilds` | A host was silent for 4 s, so the next vault started on the same host |
+| `test_an_attacker_who_roams…` | 61 rows were unanswered while statements waited for over a minute, which looks like [R282](bugs/r282-statements-starve-on-buckets.md). It was not traced |
+
 ## A cache that lied
 We had put a queue between ccache and the compiler, to bound the load. A source that was edited while its compilation waited was then cached under its old contents, and another checkout failed to link.
 A queue must stand before the hash is taken, or check afterwards that nothing changed.
