@@ -112,6 +112,10 @@ class LedgerState::Applier {
   }
 
   void operator()(const tail::Admission& tail) {
+    // Such a gateway was never out, so its waiting calls and its signed stop commands stay good.
+    const bool changes_only_rights = tail.rights && tail.gateway < state_.books_.size() &&
+                                     state_.books_[tail.gateway].key == tail.key &&
+                                     !state_.books_[tail.gateway].revoked;
     if (tail.gateway == state_.books_.size()) state_.add_book({.key = tail.key, .member = first_index()});
     update(state_.books_, tail.gateway, [&](BookRow& book) {
       if (book.key != tail.key) state_.former_keys_.push_back({book.key, tail.gateway});
@@ -119,6 +123,7 @@ class LedgerState::Applier {
       book.stopped = false;
       book.key = tail.key;
       book.revoked = book.closed = false;
+      if (changes_only_rights) return;
       // Not a count: one that `recover` has lost and the operators repeat must not pass for the same
       // admission.
       book.admissions += 1 + static_cast<u64>(entry_.time.time_since_epoch().count());

@@ -121,6 +121,12 @@ def test_rights_of_keys_and_tokens(bank, new_gateway):
     admission, *calls = gateway.get("/v1/events").body["events"]
     assert (admission["rights"], [call["signer"] for call in calls]) == (["read", "pay"], [8, 8, 8])
 
+    # The first call after a change of rights gets its answer.
+    assert admit("--rights", "read,pay,accounts")["outcome"] == "ok"
+    assert said(gateway.post("/v1/accounts", "d", {})) == "done"
+    assert admit("--rights", "read")["outcome"] == "ok"
+    assert said(gateway.pay("e", 0, 1, 1)) == "no-right"
+
     assert admit("--rights", "read")["outcome"] == admit()["outcome"] == "ok"
     as_teller = "--gateway", 8, "--key", bank.home / "teller"
     for _ in range(2):
