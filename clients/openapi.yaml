@@ -317,6 +317,26 @@ paths:
         "503": { $ref: "#/components/responses/Unavailable" }
 
   /v1/accounts:
+    get:
+      operationId: accounts
+      summary: List your member's accounts, by rising number
+      description: It needs a gateway with `--index`. Only a page without `next_after` is the last.
+      parameters:
+        - { name: after, in: query, schema: { $ref: "#/components/schemas/Number" }, description: The last page's `next_after`. }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: One page. It is no older than the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [accounts]
+                properties:
+                  accounts: { type: array, items: { $ref: "#/components/schemas/Balance" } }
+                  next_after: { $ref: "#/components/schemas/Number" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
     post:
       operationId: openAccounts
       summary: Open empty accounts under the ledger's next numbers
@@ -476,6 +496,45 @@ paths:
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /v1/entries:
+    get:
+      operationId: find
+      summary: Find events of your member's feed, newest first
+      description: >
+        It needs a gateway with `--index`; any other says 421 `no-index`. An event must meet every parameter, and a text must be the whole text.
+        A `+` stands for a space. Each event has just been proved. While the index is behind, the answer is a 503.
+        Only a page without `next_cursor` is the last: another may be short, or empty.
+      parameters:
+        - { name: reference, in: query, schema: { $ref: "#/components/schemas/Reference" } }
+        - { name: end_to_end_id, in: query, schema: { $ref: "#/components/schemas/EndToEndId" } }
+        - { name: customer, in: query, schema: { $ref: "#/components/schemas/CustomerAccount" }, description: The debtor's or the creditor's account. }
+        - { name: amount, in: query, schema: { $ref: "#/components/schemas/Amount" } }
+        - { name: account, in: query, schema: { $ref: "#/components/schemas/Number" }, description: "The event's `debit`, `credit` or `account`." }
+        - { name: signer, in: query, schema: { type: integer, minimum: 0, maximum: 1000000 } }
+        - { name: original, in: query, schema: { $ref: "#/components/schemas/Number" }, description: Only returns of the payment at this position. }
+        - { name: open, in: query, schema: { type: boolean, const: true }, description: Only holds and offers that have not ended. }
+        - $ref: "#/components/parameters/Window"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+        - { name: cursor, in: query, schema: { type: string }, description: "The last page's `next_cursor`, with the same other parameters." }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, complete_to]
+                properties:
+                  entries: { type: array, items: { $ref: "#/components/schemas/Event" } }
+                  complete_to: { $ref: "#/components/schemas/Number", description: The `sequence` of your last event at the request. All up to it were searched. }
+                  unreadable: { type: integer, description: "With `customer`: how many payments were passed over because their envelopes do not open." }
+                  feed_began: { $ref: "#/components/schemas/Time", description: Only in a ledger that was upgraded to format 3. No earlier payment is found. }
+                  next_cursor: { type: string }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /v1/entries/{position}:
     get:
       operationId: entry
@@ -510,46 +569,42 @@ paths:
       summary: Read an account of this gateway's institution
       parameters:
         - $ref: "#/components/parameters/Account"
+        - { name: at, in: query, schema: { $ref: "#/components/schemas/Instant" }, description: A past time. It needs a gateway with `--index`. }
       responses:
         "200":
-          description: The balance after exactly the journal's entries below `position`. It is no older than the request.
+          description: A `PastBalance` with `at`, and otherwise a `Balance`.
           content:
             application/json:
-              schema:
-                type: object
-                required: [account, balance, reserved, available, state, position]
-                properties:
-                  account: { $ref: "#/components/schemas/Number" }
-                  balance: { $ref: "#/components/schemas/Number", description: It includes what is reserved. }
-                  reserved: { $ref: "#/components/schemas/Number" }
-                  available: { $ref: "#/components/schemas/Number" }
-                  state: { $ref: "#/components/schemas/AccountState" }
-                  position: { $ref: "#/components/schemas/Number" }
+              schema: { anyOf: [{ $ref: "#/components/schemas/Balance" }, { $ref: "#/components/schemas/PastBalance" }] }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
   /v1/accounts/{account}/statement:
     get:
       operationId: statement
-      summary: List its settled transfers, captures and returns, newest first
+      summary: List its settled payments, newest first, or add up a period
+      description: >
+        With `window`, `from` or `to`, it needs a gateway with `--index`. It then runs oldest first from an opening to a closing balance,
+        has the operators' funding too, and `limit` is 100 by default.
       parameters:
         - $ref: "#/components/parameters/Account"
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 50 } }
         - { name: cursor, in: query, schema: { type: string }, description: The last page's `next_cursor`. }
+        - $ref: "#/components/parameters/Window"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - { name: format, in: query, schema: { enum: [csv, camt.053] }, description: "The whole period as one file, of up to 20,000 lines. It takes no `limit` or `cursor`." }
+        - { name: currency, in: query, schema: { type: string, pattern: "^[A-Z]{3}$" }, description: "The ledger's, for a file. Amounts then have their decimals. camt.053 needs it." }
       responses:
         "200":
-          description: One page. On every page, `balance` and `position` are those of the moment.
+          description: A file with `format`, a `PeriodStatement` with a period, and otherwise a `StatementPage`.
           content:
             application/json:
-              schema:
-                type: object
-                required: [account, balance, position, transfers]
-                properties:
-                  account: { $ref: "#/components/schemas/Number" }
-                  balance: { $ref: "#/components/schemas/Number" }
-                  position: { $ref: "#/components/schemas/Number" }
-                  transfers: { type: array, items: { $ref: "#/components/schemas/StatementLine" } }
-                  next_cursor: { type: string, description: Missing on the last page. }
+              schema: { anyOf: [{ $ref: "#/components/schemas/StatementPage" }, { $ref: "#/components/schemas/PeriodStatement" }] }
+            text/csv:
+              schema: { type: string }
+            application/xml:
+              schema: { type: string, description: ISO 20022's camt.053.001.08. }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
@@ -722,6 +777,9 @@ components:
     Id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
     Position: { name: position, in: path, required: true, schema: { $ref: "#/components/schemas/Number" } }
     Account: { name: account, in: path, required: true, schema: { $ref: "#/components/schemas/Number" } }
+    Window: { name: window, in: query, schema: { $ref: "#/components/schemas/Number" }, description: "A settlement window, in place of `from` and `to`." }
+    From: { name: from, in: query, schema: { $ref: "#/components/schemas/Instant" } }
+    To: { name: to, in: query, schema: { $ref: "#/components/schemas/Instant" }, description: It is not included. }
 
   headers:
     Replayed:
@@ -1037,6 +1095,59 @@ components:
         status: { const: unknown }
         detail: { type: string }
 
+    Instant:
+      description: A day in UTC, which means its start, or a time of RFC 3339.
+      type: string
+      pattern: "^[0-9]{4}-[0-9]{2}-[0-9]{2}(T[0-9]{2}:[0-9]{2}:[0-9]{2}(\\.[0-9]+)?(Z|[+-][0-9]{2}:[0-9]{2}))?$"
+    Balance:
+      description: After exactly the journal's entries below `position`. It is no older than the request.
+      type: object
+      required: [account, balance, reserved, available, state, position]
+      properties:
+        account: { $ref: "#/components/schemas/Number" }
+        balance: { $ref: "#/components/schemas/Number", description: It includes what is reserved. }
+        reserved: { $ref: "#/components/schemas/Number" }
+        available: { $ref: "#/components/schemas/Number" }
+        state: { $ref: "#/components/schemas/AccountState" }
+        position: { $ref: "#/components/schemas/Number" }
+    PastBalance:
+      description: After every event that is dated before `at`.
+      type: object
+      required: [account, balance, at, final]
+      properties:
+        account: { $ref: "#/components/schemas/Number" }
+        balance: { $ref: "#/components/schemas/Number" }
+        at: { $ref: "#/components/schemas/Time" }
+        final: { type: boolean, description: "False if the time has not come. `at` is then the present." }
+    StatementPage:
+      description: On every page, `balance` and `position` are those of the moment.
+      type: object
+      required: [account, balance, position, transfers]
+      properties:
+        account: { $ref: "#/components/schemas/Number" }
+        balance: { $ref: "#/components/schemas/Number" }
+        position: { $ref: "#/components/schemas/Number" }
+        transfers: { type: array, items: { $ref: "#/components/schemas/StatementLine" } }
+        next_cursor: { type: string, description: Missing on the last page. }
+    PeriodStatement:
+      description: The opening balance plus the credits less the debits is the closing balance. Every page has the same ones, for the whole period.
+      type: object
+      required: [statement_id, account, member, from, to, final, opening_balance, credits, debits, closing_balance, entries]
+      properties:
+        statement_id: { type: string, description: The same at every gateway once it is final. }
+        account: { $ref: "#/components/schemas/Number" }
+        member: { $ref: "#/components/schemas/Member" }
+        window: { $ref: "#/components/schemas/Number" }
+        from: { $ref: "#/components/schemas/Time" }
+        to: { $ref: "#/components/schemas/Time" }
+        final: { type: boolean, description: "False if the period has not ended. `to` is then the time of the first page." }
+        opening_balance: { $ref: "#/components/schemas/Number" }
+        credits: { $ref: "#/components/schemas/Total", description: With funding and payments within your member. }
+        debits: { $ref: "#/components/schemas/Total", description: With defunding and payments within your member. }
+        closing_balance: { $ref: "#/components/schemas/Number" }
+        entries: { type: array, items: { $ref: "#/components/schemas/Event" }, description: Each has `change` and `balance`. }
+        next_cursor: { type: string, description: Missing on the last page. }
+
     StatementLine:
       description: It has `gateway` (the book) and `id` only if your member made the call, or it is from before the upgrade to format 3.
       type: object
@@ -1143,8 +1254,13 @@ components:
         net: { $ref: "#/components/schemas/Sum" }
         funded: { $ref: "#/components/schemas/Sum" }
         defunded: { $ref: "#/components/schemas/Sum" }
+        end: { $ref: "#/components/schemas/Event", description: "In a search: the capture, void or expiry that ended this hold." }
+        returns: { type: array, items: { $ref: "#/components/schemas/Event" }, description: "In a search: the first 10 returns of this payment, or of its `end`." }
+        more_returns: { const: true, description: Find them all by `original`. }
+        change: { $ref: "#/components/schemas/Sum", description: "In a period's statement: what it did to the account's balance." }
+        balance: { $ref: "#/components/schemas/Number", description: "In a period's statement: the balance after it." }
     Total:
-      description: Of payments to or from other members.
+      description: In a window, of payments to or from other members.
       type: object
       required: [count, sum]
       properties:
@@ -1174,6 +1290,7 @@ components:
             - urn:keelhold:problem:wrong-media-type        # 415
             - urn:keelhold:problem:wrong-host              # 421
             - urn:keelhold:problem:wrong-gateway           # 421
+            - urn:keelhold:problem:no-index                # 421
             - urn:keelhold:problem:bad-field               # 422
             - urn:keelhold:problem:idempotency-key-reused  # 422
             - urn:keelhold:problem:ledger-version          # 422

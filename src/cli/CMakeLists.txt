@@ -12,7 +12,7 @@ target_link_libraries(keelhold_export PUBLIC keelhold_audit keelhold_client)
 file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
 list(REMOVE_ITEM sources ${shared} detailed_export.cpp)
 add_executable(keelhold ${sources})
-target_link_libraries(keelhold PRIVATE keelhold_cli keelhold_export keelhold_admin keelhold_gateway keelhold_cluster keelhold_console)
+target_link_libraries(keelhold PRIVATE keelhold_cli keelhold_export keelhold_admin keelhold_index keelhold_cluster keelhold_console)
 keelhold_use_precompiled(keelhold commands)
 
 # keelhold_command_program(name USES targets...): the program keelhold-<name>, made of this folder's sources, to

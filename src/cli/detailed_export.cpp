@@ -2,10 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include <iomanip>
-#include <sstream>
-
 #include "audit/any_entry.hpp"
+#include "client/csv_text.hpp"
 #include "client/text_forms.hpp"
 
 namespace keelhold {
@@ -20,33 +18,6 @@ std::string exact_time(Time time) {
 
 std::string number_cell(std::optional<u64> number) {
   return number ? std::to_string(*number) : "";
-}
-
-// A spreadsheet that is set to another separator than the comma sees no quotes around a text, and begins a
-// cell after each of these.
-constexpr std::string_view cell_ends = ";\t|\r\n";
-
-// Whether a cell that begins with this needs an apostrophe first. A spreadsheet runs one that begins like a
-// formula, even in quotes or after spaces. Guarding an apostrophe too lets a program undo this.
-bool needs_guard(std::string_view rest) {
-  const auto first = std::ranges::find_if(rest, [](char letter) {
-    return cell_ends.find(letter) != std::string_view::npos ||
-           (static_cast<u8>(letter) > ' ' && letter != '"');
-  });
-  return first != rest.end() && std::string_view("=+-@'").find(*first) != std::string_view::npos;
-}
-
-std::string text_cell(std::string_view text) {
-  if (text.empty()) return "";
-  std::string guarded = static_cast<u8>(text.front()) <= ' ' || needs_guard(text) ? "'" : "";
-  for (std::size_t index = 0; index < text.size(); ++index) {
-    guarded += text[index];
-    if (cell_ends.find(text[index]) != std::string_view::npos && needs_guard(text.substr(index + 1)))
-      guarded += '\'';
-  }
-  std::ostringstream cell;
-  cell << std::quoted(guarded, '"', '"');
-  return std::move(cell).str();
 }
 
 // The cells that depend on an entry's type. Visit its tail with this.

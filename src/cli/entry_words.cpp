@@ -81,6 +81,11 @@ std::string in_words(const WindowTotals& totals) {
 }
 
 std::string in_words(MemberId member, const PageEntry& event, const EntryNotes& notes) {
+  return fmt::format("{}  {}  {}", to_string(cursor_after(event, member)), format_time(event.view.head.time),
+                     in_words(event, notes));
+}
+
+std::string in_words(const PageEntry& event, const EntryNotes& notes) {
   auto entry = decode_view(event.view);
   std::string note;
   if (const auto doubt = notes.doubts.find(event.position); entry && doubt != notes.doubts.end()) {
@@ -94,9 +99,7 @@ std::string in_words(MemberId member, const PageEntry& event, const EntryNotes& 
     note = in_words(*found->second);
   if (entry && entry->type() == EntryType::hold && entry->route() != nullptr && entry->verdict == Verdict::ok)
     note += fmt::format(" It is offer {}.", event.position);
-  return fmt::format("{}  {}  {}{}", to_string(cursor_after(event, member)),
-                     format_time(event.view.head.time),
-                     entry ? in_words(*entry) : "An entry that only a later release can read.", note);
+  return (entry ? in_words(*entry) : "An entry that only a later release can read.") + note;
 }
 
 std::string in_words(const Entry& entry) {

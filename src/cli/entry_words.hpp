@@ -15,7 +15,9 @@ nlohmann::ordered_json as_in_http(const std::function<void(JsonObject&)>& add);
 
 // One line. It begins with "Settled" only if money moved from one account to another.
 std::string in_words(const Entry& entry);
-// With its cursor and time.
+// With what its notes add.
+std::string in_words(const PageEntry& event, const EntryNotes& notes);
+// With its cursor and time too.
 std::string in_words(MemberId member, const PageEntry& event, const EntryNotes& notes);
 std::string in_words(const WindowTotals& totals);
 

@@ -1,9 +1,10 @@
-// The endpoints that read an account.
+// The endpoints that read an account, or need the index.
 
 #include "client/text_forms.hpp"
 #include "gateway/endpoints.hpp"
 #include "gateway/entry_json.hpp"
 #include "gateway/requests.hpp"
+#include "http/target.hpp"
 
 namespace keelhold {
 namespace {
@@ -22,14 +23,8 @@ void read_account(const Exchange& exchange, std::size_t lines, Position from,
   const AccountId account = exchange.name.number;
   const auto tell = [=](ReadReply<AccountReply> reply) {
     if (!reply) return exchange.respond(exchange.backend.failed(reply.error()));
-    if (reply->verdict == Verdict::invalid)
-      return exchange.respond(
-          refusal({problems::not_found, fmt::format("There is no account {}.", account)}));
-    if (reply->verdict != Verdict::ok) {
-      return exchange.respond(
-          refusal({problems::forbidden,
-                   fmt::format("Account {} is another institution's: ask its gateway.", account)}));
-    }
+    if (reply->verdict != Verdict::ok)
+      return exchange.respond(refusal(problem_of_account(account, reply->verdict)));
     const auto read = std::make_shared<AccountReply>(std::move(*reply));
     exchange.backend.payments.read_notes(read->lines, exchange.deadline, [=](const EntryNotes& notes) {
       JsonObject body = new_json_object();
@@ -43,11 +38,9 @@ void read_account(const Exchange& exchange, std::size_t lines, Position from,
   exchange.backend.gateway.statement(account, lines, exchange.deadline, tell, from);
 }
 
-void add_availability(JsonObject& body, const Exchange& /*exchange*/, const AccountReply& reply,
-                      const EntryNotes& /*notes*/) {
-  add_number(body, "reserved", reply.reserved);
-  add_number(body, "available", reply.balance - reply.reserved);
-  body.emplace("state", to_string(reply.state));
+void add_present(JsonObject& body, const Exchange& /*exchange*/, const AccountReply& reply,
+                 const EntryNotes& /*notes*/) {
+  add_availability(body, reply.balance, reply.reserved, reply.state);
 }
 
 void add_lines(JsonObject& body, const Exchange& exchange, const AccountReply& reply,
@@ -63,13 +56,37 @@ void add_lines(JsonObject& body, const Exchange& exchange, const AccountReply& r
     body.emplace("next_cursor", cursor_for(exchange.backend.cluster.id(), exchange.name.number, reply.older));
 }
 
+void ask_index(IndexedReads::Kind kind, const HttpRequest& request, Exchange exchange) {
+  IndexedReads* const index = exchange.backend.index;
+  if (index != nullptr) return index->serve(kind, request, std::move(exchange));
+  exchange.respond(refusal({problems::no_index, "Ask a gateway that was started with --index DIR."}));
+}
+
+bool is_about_a_period(const HttpRequest& request) {
+  return std::ranges::any_of(parse_query(request.query).value_or(QueryParameters()), [](const auto& given) {
+    return given.first != "limit" && given.first != "cursor";
+  });
+}
+
 }  // namespace
 
-void get_balance(const HttpRequest& /*request*/, Exchange exchange) {
-  read_account(exchange, 0, no_position, add_availability);
+void get_entries(const HttpRequest& request, Exchange exchange) {
+  ask_index(IndexedReads::Kind::entries, request, std::move(exchange));
+}
+
+void get_accounts(const HttpRequest& request, Exchange exchange) {
+  ask_index(IndexedReads::Kind::accounts, request, std::move(exchange));
+}
+
+void get_balance(const HttpRequest& request, Exchange exchange) {
+  if (is_about_a_period(request))
+    return ask_index(IndexedReads::Kind::past_balance, request, std::move(exchange));
+  read_account(exchange, 0, no_position, add_present);
 }
 
 void get_statement(const HttpRequest& request, Exchange exchange) {
+  if (is_about_a_period(request))
+    return ask_index(IndexedReads::Kind::statement, request, std::move(exchange));
   const auto page = read_statement_page(request);
   if (!page) return exchange.respond(refusal(page.error()));
   Position from = no_position;

@@ -80,4 +80,10 @@ Problem problem_of(ReadError error, std::string_view trouble) {
   return {problems::unavailable, fmt::format("The cluster gave no answer in time ({}).", trouble)};
 }
 
+Problem problem_of_account(AccountId account, Verdict verdict) {
+  if (verdict == Verdict::invalid)
+    return {problems::not_found, fmt::format("There is no account {}.", account)};
+  return {problems::forbidden, fmt::format("Account {} is another institution's: ask its gateway.", account)};
+}
+
 }  // namespace keelhold

@@ -41,5 +41,7 @@ HttpResponse unknown_response(const JsonObject& body);
 
 // For an error that says nothing about the thing that was asked for.
 Problem problem_of(ReadError error, std::string_view trouble);
+// For a read of it that was declined.
+Problem problem_of_account(AccountId account, Verdict verdict);
 
 }  // namespace keelhold

@@ -10,6 +10,19 @@
 
 namespace keelhold {
 
+struct Exchange;
+
+// Answers about the member's past. See src/index.
+class IndexedReads {
+ public:
+  enum class Kind : u8 { entries, accounts, past_balance, statement };
+
+  virtual ~IndexedReads() = default;
+  virtual void serve(Kind kind, const HttpRequest& request, Exchange exchange) = 0;
+  // How many the index has.
+  virtual SequenceNumber events() const = 0;
+};
+
 // What all endpoints share. It outlives every request.
 struct Backend {
   Runtime& runtime;
@@ -17,6 +30,7 @@ struct Backend {
   Books& books;
   Payments& payments;
   const Cluster& cluster;
+  IndexedReads* index = nullptr;  // null without --index
   std::function<Time()> certificate_expiry = [] { return never; };
   std::size_t connections = 0;  // that the server takes at once
   ServiceCounts traffic;
@@ -45,7 +59,7 @@ Endpoint get_transfer, get_receipt;
 // events.cpp
 Endpoint get_events, get_entry, get_entry_receipt;
 // accounts.cpp
-Endpoint get_balance, get_statement;
+Endpoint get_entries, get_accounts, get_balance, get_statement;
 // member.cpp
 Endpoint get_member, get_window, get_members, get_rights;
 // monitoring.cpp

@@ -323,13 +323,16 @@ void add_entry(JsonObject& json, Position position, const Entry& entry) {
   json.emplace("credit_member", entry.first_is_payee ? *entry.first_member : *entry.second_member);
 }
 
+void add_event(JsonObject& json, SequenceNumber sequence, Position position, const Entry& entry) {
+  add_number(json, "sequence", sequence);
+  add_entry(json, position, entry);
+  if (entry.first.is_of_call()) json.emplace("signer", entry.first.signer);
+}
+
 void add_event(JsonObject& json, MemberId member, const PageEntry& proved) {
-  add_number(json, "sequence", proved.view.sequence_of(member));
-  if (const auto entry = decode_view(proved.view)) {
-    add_entry(json, proved.position, *entry);
-    if (entry->first.is_of_call()) json.emplace("signer", entry->first.signer);
-    return;
-  }
+  const SequenceNumber sequence = proved.view.sequence_of(member);
+  if (const auto entry = decode_view(proved.view)) return add_event(json, sequence, proved.position, *entry);
+  add_number(json, "sequence", sequence);
   const EntryHead& head = proved.view.head;
   json.emplace("type", "unknown");
   json.emplace("status", head.verdict == static_cast<u8>(Verdict::ok) ? "done" : "declined");
@@ -407,14 +410,21 @@ void add_member(JsonObject& json, const MemberReading& reading) {
                     limits.max_returns});
 }
 
+void add_availability(JsonObject& json, Amount balance, Amount reserved, AccountState state) {
+  add_number(json, "reserved", reserved);
+  add_number(json, "available", balance - reserved);
+  json.emplace("state", to_string(state));
+}
+
+void add_total(JsonObject& json, std::string_view name, u64 count, const Sum& sum) {
+  JsonObject& total = json[name].emplace_object();
+  add_number(total, "count", count);
+  add_sum(total, "sum", sum.value());
+}
+
 void add_totals(JsonObject& json, const WindowTotals& totals) {
-  const auto add_side = [&](std::string_view name, u64 count, const Sum& sum) {
-    JsonObject& side = json[name].emplace_object();
-    add_number(side, "count", count);
-    add_sum(side, "sum", sum.value());
-  };
-  add_side("paid", totals.paid_count, totals.paid);
-  add_side("received", totals.received_count, totals.received);
+  add_total(json, "paid", totals.paid_count, totals.paid);
+  add_total(json, "received", totals.received_count, totals.received);
   add_sum(json, "net", totals.net());
   add_sum(json, "funded", totals.funded.value());
   add_sum(json, "defunded", totals.defunded.value());

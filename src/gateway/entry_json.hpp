@@ -33,6 +33,8 @@ void add_statement_line(JsonObject& json, Position position, const Entry& entry)
 void add_entry(JsonObject& json, Position position, const Entry& entry);
 // An event of that member's feed. An entry from a later release has the type `unknown`.
 void add_event(JsonObject& json, MemberId member, const PageEntry& proved);
+// The same for one that has been decoded.
+void add_event(JsonObject& json, SequenceNumber sequence, Position position, const Entry& entry);
 // Completes the event or statement line at that position, and corrects it if it is a return in doubt.
 void add_notes(JsonObject& json, Position position, const EntryNotes& notes);
 // Completes the verdict on one of this member's operations, if it has an envelope.
@@ -46,6 +48,8 @@ void add_listing(JsonObject& json, MemberId member, const Listing& listing);
 void add_rights(JsonObject& json, const KeyRights& key);
 void add_rights(JsonObject& json, const RightsReading& reading);
 void add_member(JsonObject& json, const MemberReading& reading);
+void add_availability(JsonObject& json, Amount balance, Amount reserved, AccountState state);
+void add_total(JsonObject& json, std::string_view name, u64 count, const Sum& sum);
 void add_totals(JsonObject& json, const WindowTotals& totals);
 // The reading must have its totals, as read_window() gives it.
 void add_window(JsonObject& json, WindowNumber window, const WindowReading& reading);

@@ -114,6 +114,9 @@ void get_metrics(const HttpRequest& /*request*/, Exchange exchange) {
     page.gauge("keelhold_gateway_certificate_left_seconds", "Until its HTTPS certificate expires", {},
                (expires - backend.runtime.now()) / 1s);
   }
+  if (backend.index != nullptr)
+    page.gauge("keelhold_gateway_indexed_events", "The member's events that its index has", {},
+               backend.index->events());
   page.counter("keelhold_gateway_refusals_total", "Requests that a door turned away", {}, counts.refusals);
   page.counter("keelhold_gateway_doors_blamed_total", "Doors left for being late", {}, counts.doors_blamed);
   page.counter("keelhold_gateway_false_answers_total", "Answers whose proof failed", {},

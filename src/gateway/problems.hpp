@@ -22,6 +22,7 @@ inline constexpr ProblemType cursor_lost{409, "cursor-lost", "The feed does not 
 inline constexpr ProblemType wrong_media_type{415, "wrong-media-type", "The body must be application/json"};
 inline constexpr ProblemType wrong_host{421, "wrong-host", "This gateway serves only its own machine"};
 inline constexpr ProblemType wrong_gateway{421, "wrong-gateway", "This gateway may not use that book"};
+inline constexpr ProblemType no_index{421, "no-index", "This gateway keeps no index"};
 inline constexpr ProblemType bad_field{422, "bad-field", "A field is missing, unknown or wrong"};
 inline constexpr ProblemType key_reused{422, "idempotency-key-reused",
                                         "The Idempotency-Key stands for other transfers"};

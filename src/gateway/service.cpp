@@ -40,6 +40,11 @@ struct Service::Route {
 };
 
 const std::vector<Service::Route>& Service::routes() {
+  static const std::vector<std::string_view> search_parameters{
+      "reference", "end_to_end_id", "customer", "original", "amount", "account", "signer",
+      "open",      "window",        "from",     "to",       "limit",  "cursor"};
+  static const std::vector<std::string_view> statement_parameters{"limit", "cursor", "window",  "from",
+                                                                  "to",    "format", "currency"};
   static const std::vector<Route> all{
       {"POST", "/v1/transfers", post_transfer, {"pay"}, true},
       {"POST", "/v1/batches", post_batch, {"pay"}, true},
@@ -56,8 +61,10 @@ const std::vector<Service::Route>& Service::routes() {
       {"GET", "/v1/events", get_events, {"read"}, false, {"after", "limit", "wait"}},
       {"GET", "/v1/entries/{}", get_entry, {"read"}},
       {"GET", "/v1/entries/{}/receipt", get_entry_receipt, {"read"}},
-      {"GET", "/v1/accounts/{}/balance", get_balance, {"read"}},
-      {"GET", "/v1/accounts/{}/statement", get_statement, {"read"}, false, {"limit", "cursor"}},
+      {"GET", "/v1/entries", get_entries, {"read"}, false, search_parameters},
+      {"GET", "/v1/accounts", get_accounts, {"read"}, false, {"after", "limit"}},
+      {"GET", "/v1/accounts/{}/balance", get_balance, {"read"}, false, {"at"}},
+      {"GET", "/v1/accounts/{}/statement", get_statement, {"read"}, false, statement_parameters},
       {"GET", "/v1/member", get_member, {"read"}},
       {"GET", "/v1/windows/{}", get_window, {"read"}},
       {"GET", "/v1/members", get_members},
@@ -72,9 +79,21 @@ void Service::handle(const HttpRequest& request, Respond respond) {
     respond = echoing(std::string(tag), std::move(respond));
   const auto grant = access_.check(request);
   if (!grant) return counted(no_route, std::move(respond))(refusal(grant.error()));
+  std::vector<const Route*> of_other_methods;
   for (const Route& route : routes()) {
-    if (const auto part = match(route.path, request.path))
+    const auto part = match(route.path, request.path);
+    if (!part) continue;
+    if (request.method == route.method || (route.method == "GET" && request.method == "HEAD"))
       return serve(route, *part, request, **grant, counted(route.path, std::move(respond)));
+    of_other_methods.push_back(&route);
+  }
+  if (!of_other_methods.empty()) {
+    std::vector<std::string_view> methods;
+    for (const Route* route : of_other_methods) methods.push_back(route->method);
+    const Problem wrong{problems::wrong_method, fmt::format("Use {}.", fmt::join(methods, " or "))};
+    if (std::ranges::count(methods, "GET") > 0) methods.emplace_back("HEAD");
+    return counted(of_other_methods.front()->path,
+                   std::move(respond))(wrong.response({{"Allow", fmt::to_string(fmt::join(methods, ", "))}}));
   }
   std::vector<std::string> known;
   for (const Route& route : routes()) known.push_back(fmt::format("{} {}", route.method, route.path));
@@ -92,11 +111,6 @@ Respond Service::counted(std::string_view path, Respond respond) {
 }
 
 void Service::serve(const Route& route, std::string_view part, const HttpRequest& request, const CallerRights& grant, Respond respond) {
-  const bool is_read = route.method == "GET";
-  if (request.method != route.method && !(is_read && request.method == "HEAD")) {
-    const Problem wrong{problems::wrong_method, fmt::format("Use {}.", route.method)};
-    return respond(wrong.response({{"Allow", is_read ? "GET, HEAD" : std::string(route.method)}}));
-  }
   if (const auto allowed = grant.check(route.rights); !allowed) return respond(refusal(allowed.error()));
   const auto name = TransferName::parse(part);
   const bool is_bad_account = route.path.starts_with("/v1/accounts/") && !parse_canonical_number(part);

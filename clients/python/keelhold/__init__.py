@@ -7,6 +7,7 @@ from .gateway import Gateway
 from .key import new_key
 from .outcomes import (Accept, AlreadyDecided, Declined, Discarded, Hold, Opened, Payment, Pending, Reject, Routed, RoutedPayment, Settled,
                        StateChanged, Unknown, Voided)
+from .past import Found, Hit, PastBalance, Statement, StatementEntry
 from .readings import AccountState, Balance, Health, Listing, Member, Party, Rights, StatementLine, Total, Window
 from .receipt import Flaw, Proof, ReceiptError, verify_receipt
 from .transport import ProblemError, UnavailableError
@@ -16,5 +17,6 @@ __all__ = [
     "EventPage", "Flaw", "FundingEvent", "Gateway", "Health", "Hold", "LimitsEvent", "Listing", "ListingEvent", "Member", "Opened",
     "OtherEvent", "Party", "Payment", "PaymentEvent", "Pending", "ProblemError", "Proof", "ReceiptError", "Reject", "Rights", "Routed",
     "RoutedPayment", "Settled", "StateChanged", "StatementLine", "Total", "UnavailableError", "Unknown", "Voided", "Window", "WindowEvent",
+    "Found", "Hit", "PastBalance", "Statement", "StatementEntry",
     "new_key", "verify_receipt",
 ]

@@ -11,6 +11,7 @@ from .events import Event, EventPage
 from .forms import Json, answer_json, digits, event_from, outcome_from, page_from, payment_json, routed_json, structure
 from .outcomes import (Accept, AlreadyDecided, Declined, Discarded, Hold, Opened, Outcome, Payment, Pending, Reject, Routed, RoutedPayment,
                        Settled, StateChanged, Unknown, Voided)
+from .past import PastReads
 from .readings import AccountState, Balance, Health, Listing, Member, Rights, StatementLine, StatementPage, Window
 from .transport import Attempts, Transport, UnavailableError
 
@@ -24,7 +25,7 @@ FOLLOW_WAIT = 20
 FOLLOW_WAIT_GROWTH = 1.01
 
 
-class Gateway:
+class Gateway(PastReads):
     """One member's gateways. Threads may share it, and so may processes that are forked from its own.
 
     Each call with a `key` executes at most once for that key. Make it with new_key(), and store it with the order before calling.

@@ -4,6 +4,7 @@ import { randomUUID } from "node:crypto";
 
 import { type Fields, isAbout, isAboutPayment } from "./echoes.js";
 import { checkOptions } from "./options.js";
+import { PastReads } from "./past.js";
 import type {
   AccountState, Answer, AnswerOutcome, Balance, BatchOutcome, CaptureOutcome, Event, EventPage, Health, Hold, HoldOutcome, Id, Listing,
   Member, OpeningOutcome, Outcome, Payment, Return, ReturnOutcome, Rights, RoutedOutcome, RoutedPayment, SettlementWindow, StatementLine,
@@ -51,7 +52,9 @@ const BIG_FIELDS = new Set([
   "id", "debit", "credit", "amount", "position", "account", "balance", "reserved", "available", "sequence", "timeout", "hold",
   "original", "false_original", "count", "net_debit_cap", "max_accounts", "max_holds", "max_returns", "window", "sum", "net",
   "funded", "defunded", "debt", "wait", "payment", "end_position", "inbox", "max_paid", "paid_in_window",
+  "complete_to", "opening_balance", "closing_balance", "change",
 ]);
+const TIME_FIELDS = new Set(["time", "expires_at", "at", "from", "to", "feed_began"]);
 const VERDICTS = new Set(["settled", "pending", "done", "declined", "discarded", "rejected", "expired"]);
 
 /** Whether a body answers the request. A proxy's own page may have any code and type, and a `status` too. */
@@ -70,12 +73,13 @@ function isOutcomeOf(fields: object, matches = isAbout): Fits {
   return (body) => isOutcome(body) && matches(body, sent);
 }
 
-export class Gateway {
+export class Gateway extends PastReads {
   private readonly urls: string[];
   private current = 0;
 
   /** With several URLs, all of one member's gateways, a request that fails at one goes on at the next. */
   constructor(url: string | URL | (string | URL)[] = "http://127.0.0.1:8470", private readonly options: GatewayOptions = {}) {
+    super();
     checkOptions(options, ["token", "patienceMs", "attemptMs"]);
     this.urls = [url].flat().map(baseOf);
     if (this.urls.length === 0) throw new TypeError("Give the URL of at least one gateway.");
@@ -242,7 +246,7 @@ export class Gateway {
     return outcomeOf(result, result.reply?.body);
   }
 
-  private async read(path: string, fits: Fits, fields: Record<string, string> = {}, wait = 0): Promise<any> {
+  protected override async read(path: string, fits: Fits, fields: Record<string, string> = {}, wait = 0): Promise<any> {
     return this.answerOf(await this.insist(path, fits, "GET", fields, undefined, wait));
   }
 
@@ -359,9 +363,9 @@ async function exchange(url: URL, request: RequestInit & { headers: Headers }, t
 }
 
 function revive(this: Fields, name: string, value: any) {
-  // A customer's account is a text, with its leading zeros. The ledger's own always stands beside a position.
-  if (name === "account" && !("position" in this)) return value;
+  // A customer's account is a text, with its leading zeros. The ledger's own always stands beside a position, or `final`.
+  if (name === "account" && !("position" in this || "final" in this)) return value;
   if (value === null || (name === "id" && value.includes("-"))) return value;
   if (BIG_FIELDS.has(name)) return BigInt(value);
-  return name === "time" || name === "expires_at" ? new Date(value) : value;
+  return TIME_FIELDS.has(name) ? new Date(value) : value;
 }

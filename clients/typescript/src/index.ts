@@ -1,5 +1,6 @@
 export * from "./gateway.js";
 export { newKey } from "./key.js";
+export type { Found, Instant, PastBalance, Period, Search, Statement, StatementEntry } from "./past.js";
 export { ReceiptError, verifyReceipt } from "./receipt.js";
 export type { Flaw, Proof } from "./receipt.js";
 export * from "./types.js";

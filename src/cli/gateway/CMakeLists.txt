@@ -1,5 +1,5 @@
-keelhold_command_program(gateway USES keelhold_gateway keelhold_payroll keelhold_cluster)
-target_sources(keelhold-gateway PRIVATE ../gateway_options.cpp)
+keelhold_command_program(gateway USES keelhold_index keelhold_payroll keelhold_cluster)
+target_sources(keelhold-gateway PRIVATE ../gateway_options.cpp ../index_options.cpp)
 # Each request is allocated on one thread and freed on another, which the C library's allocator does slowly. See
 # journal/http-path-speed.md. A sanitizer brings its own allocator.
 if(NOT KEELHOLD_SANITIZER)

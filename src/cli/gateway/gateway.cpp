@@ -6,6 +6,7 @@
 #include "gateway/certificate_watch.hpp"
 #include "gateway/service.hpp"
 #include "http/server.hpp"
+#include "index/index_service.hpp"
 #include "net/floods.hpp"
 #include "os/clock.hpp"
 #include "os/cluster_files.hpp"
@@ -28,6 +29,7 @@ struct ServeOptions : GatewayOptions {
   std::filesystem::path token_file;
   HttpCapacity capacity{std::clamp<std::size_t>(available_cores() / 2, 1, max_http_threads)};
   std::string books;
+  std::filesystem::path index;
   bool forgets_old_keys = false;
 
   bool has_tls() const { return !https.certificate_chain.empty(); }
@@ -126,8 +128,14 @@ Expected<> serve(const ServeOptions& options, Output& output) {
   std::optional<Expected<>> started;
   books.start([&](const Expected<>& outcome) { started = outcome; });
   KEELHOLD_TRY(await_start(acting, books, started, options));
+  std::unique_ptr<IndexService> index;
+  if (!options.index.empty()) {
+    auto office = BackOffice::open(*local, id, *key, options.index);
+    KEELHOLD_TRY(office);
+    index = std::make_unique<IndexService>(client.loop(), std::move(*office), options.timeout());
+  }
   const HttpServer* listening = nullptr;
-  Service service({client.loop(), gateway, books, acting.payments, cluster,
+  Service service({client.loop(), gateway, books, acting.payments, cluster, index.get(),
                    [&] { return listening->certificate_expiry(); }, options.capacity.connections},
                   *access, options.timeout());
 
@@ -162,6 +170,11 @@ Action gateway_command(CLI::App& command) {
   command.add_option(
       "--books", options->books,
       "The books to read at the start, as 0,4. /v1/health waits for them (default: its own number)");
+  // Off by default, since it reads and keeps the member's whole feed. Turn it on at the gateway that the back
+  // office uses. See journal/the-members-index.md.
+  command.add_option(
+      "--index", options->index,
+      "Keep an index of the member's feed in this directory, for searches, past balances and statements");
   add_number(command, "--connections", options->capacity.connections,
              "How many to serve at once. Each has one request in flight, and may take 1 MB")
       ->check(CLI::Range(1, 10'000))
