@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "client/text_forms.hpp"
-#include "os/private_files.hpp"
 
 namespace keelhold {
 namespace {
@@ -113,11 +112,8 @@ OrProblem<std::vector<u64>> Inquiry::numbers_in(std::string_view cursor, std::si
 Expected<std::unique_ptr<BackOffice>> BackOffice::open(const LocalGateways& local, GatewayId id,
                                                        const SigningKey& key,
                                                        const std::filesystem::path& directory) {
-  std::error_code making_it_tells;
-  if (!std::filesystem::is_directory(directory, making_it_tells)) {
-    if (const auto made = make_private_directory(directory); !made)
-      return failure("--index: {}", made.error().message);
-  }
+  if (const auto made = IndexKeeper::make_directory(directory); !made)
+    return failure("--index: {}", made.error().message);
   return std::unique_ptr<BackOffice>(new BackOffice(local, id, key, directory));
 }
 

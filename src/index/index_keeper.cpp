@@ -1,6 +1,7 @@
 #include "index/index_keeper.hpp"
 
 #include "base/files.hpp"
+#include "os/private_files.hpp"
 
 namespace keelhold {
 namespace {
@@ -27,6 +28,12 @@ Problem as_problem(const Error& error) {
   return {problems::unavailable, fmt::format("This gateway {}.", error.message)};
 }
 
+Expected<> IndexKeeper::make_directory(const std::filesystem::path& directory) {
+  std::error_code making_it_tells;
+  if (std::filesystem::is_directory(directory, making_it_tells)) return {};
+  return make_private_directory(directory);
+}
+
 IndexKeeper::IndexKeeper(ReadingThread& reader, const LocalGateways& local, std::filesystem::path directory)
     : reader_(reader),
       runtime_(reader.runtime()),
@@ -43,6 +50,8 @@ IndexKeeper::~IndexKeeper() {
 OrProblem<IndexKeeper::Kept> IndexKeeper::kept(MemberId member) {
   const std::scoped_lock lock(mutex_);
   if (kept_) return *kept_;
+  if (const auto made = make_directory(directory_); !made)
+    return problem(problems::unavailable, made.error().message);
   const std::filesystem::path path = directory_ / fmt::format("member-{}.sqlite", member);
   const Digest feed = sha256({cluster_, encode(member)});
   auto index = EventIndex::open(path, feed);

@@ -29,7 +29,10 @@ inline const Problem& as_problem(const Problem& problem) {
 // deleted, another cluster's, or has what the feed has not: it starts again. Any thread may call it.
 class IndexKeeper {
  public:
-  // The first two outlive it. The directory exists.
+  // Unless it exists.
+  static Expected<> make_directory(const std::filesystem::path& directory);
+
+  // The first two outlive it.
   IndexKeeper(ReadingThread& reader, const LocalGateways& local, std::filesystem::path directory);
   ~IndexKeeper();
 

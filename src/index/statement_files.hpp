@@ -2,6 +2,7 @@
 
 // A statement as a file, written from the pages of read_statement().
 
+#include "base/bytes.hpp"
 #include "base/time.hpp"
 #include "gateway/json.hpp"
 

@@ -24,7 +24,8 @@ class GrowingFile {
 
   Expected<> open() {
     std::error_code missing;
-    if (std::filesystem::exists(path_, missing) && !std::filesystem::is_regular_file(path_, missing))
+    const auto status = std::filesystem::symlink_status(path_, missing);
+    if (std::filesystem::exists(status) && !std::filesystem::is_regular_file(status))
       return failure("--output: {} is no regular file. Leave the option out to write to standard output",
                      path_.string());
     stream_.reset(::fdopen(::mkostemp(draft_.data(), O_CLOEXEC), "w"));
