@@ -171,6 +171,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Bounding what the kernel counts by user or by machine](what-the-kernel-shares.md)
 
 ## The ledger and its gateways
+- [A change of rights is no new admission](a-change-of-rights-is-no-admission.md)
 - [What a flooding member may cost](a-flooding-member.md) (superseded)
 - [An unknown id is never dropped](an-unknown-id-is-never-dropped.md) (superseded)
 - [An audit that cannot be misled, and does not stop the cluster](auditing.md)
@@ -206,3 +207,4 @@ The developers, reviewers and testers that entries mention were language models.
 - [Rules for offers, and for a key's rights](rules-for-offers-and-rights.md)
 - [Executing format 2 in replicas, and serving the feed](serving-format-2.md)
 - [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md) (superseded)
+- [The member's index: records that a reader can miss](the-members-index.md)
