@@ -94,7 +94,8 @@ def questions(cluster: Path, url: str, events: int, halfway: str, count: int) ->
             "past balance of the busy account": timed(count // 10, past_balance),
             "1,000 lines of the busy account": timed(count // 10, lambda: statement(0, 1000)),
             "statement of a quiet account": timed(count // 10, lambda: statement(random.randrange(1, 50_000) * MEMBERS, 100)),
-            "lines a second": {"csv": export("--window", "1"), "camt.053": export("--window", "1", "--format", "camt.053", "--currency", "USD")}}
+            "lines a second": {"csv": export("--window", "1"),
+                               "camt.053": export("--window", "1", "--format", "camt.053", "--currency", "USD")}}
 
 
 def transfers(url: str, rate: int) -> dict[str, float]:

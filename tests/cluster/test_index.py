@@ -129,7 +129,8 @@ def test_a_members_day_is_found_and_adds_up(new_cluster, new_gateway, typescript
     assert int(opening["balance"]) + moved == int(last["balance"]) == closing_balance
     assert (rows[1]["remittance"], rows[1]["creditor_name"]) == ("'" + FORMULA.replace(";", ";'"), "'" + ADA["name"])
     assert bank.run("export", "--account", 1, "--window", 1).stdout == text
-    report = bank.json("export", "--account", 1, "--window", 1, "--format", "camt.053", "--currency", "USD", "--output", bank.home / "1.xml")
+    as_camt = "--format", "camt.053", "--currency", "USD"
+    report = bank.json("export", "--account", 1, "--window", 1, *as_camt, "--output", bank.home / "1.xml")
     assert report["closing_balance"] == str(closing_balance)
     assert camt_sums(bank.home / "1.xml") == ([100, Decimal(closing_balance) / 100], Decimal(moved) / 100, [FORMULA[:-2] + "\ufffd\ufffd"])
     (bank.home / "9.xml").write_text(answer(payee, "/v1/accounts/9/statement", window=2, format="camt.053", currency="JPY").body)
