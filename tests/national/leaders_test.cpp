@@ -23,6 +23,10 @@ TEST(NationalLeaders, OneStaysThroughHeavyStallsAndLossBesideSeatsThatComplain) 
                           .attack = Attack::complain});
 }
 
+TEST(NationalLeaders, OneOnABusyHostStaysBesideSeatsThatComplain) {
+  expect_a_steady_leader({.length = 4s, .busy = {0, 3}, .hostile = {1, 2}, .attack = Attack::complain});
+}
+
 TEST(NationalLeaders, OneStaysThoughLanesAreHiddenFromIt) {
   expect_a_steady_leader({.length = 4s, .hostile = {1, 2}, .attack = Attack::hide});
 }

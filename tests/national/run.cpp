@@ -59,7 +59,7 @@ class Run {
     attacked_from_ = stage_.now() + attacked_after;
     began_ = stage_.now() + timed_after;
     ends_ = began_ + setting_.length;
-    if (setting_.stall_gap > 0us) schedule_stalls();
+    schedule_stalls();
     load_.start(began_, ends_);
     look();
     stage_.run_for(ends_ - stage_.now());
@@ -125,9 +125,11 @@ class Run {
 
   void schedule_stalls() {
     for (const auto& seat : world_.seats) {
-      if (hostile_[seat->seat()]) continue;
+      const bool is_busy = std::ranges::count(setting_.busy, seat->seat()) > 0;
+      const StallPattern pattern = is_busy ? busy_host : rare_stalls(setting_.stall_gap);
+      if (hostile_[seat->seat()] || pattern.mean_gap == 0us) continue;
       for (const auto& host : seat->hosts()) {
-        for (const auto& stall : stalls_.draw(host->site(), setting_.seed, setting_.stall_gap, began_, ends_))
+        for (const auto& stall : stalls_.draw(host->site(), setting_.seed, pattern, began_, ends_))
           stage_.scheduler.at(stall.begin,
                               [one = host.get(), stall] { pause(*one, stall.end - stall.begin); });
       }

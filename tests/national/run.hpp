@@ -29,7 +29,8 @@ struct Setting {
   LedgerVersion ledger_version = newest_ledger_version;
   Duration length = 60s;
   Duration period = 16min;
-  Duration stall_gap{};  // the mean for each honest host; zero for no stalls
+  Duration stall_gap{};     // the mean for each honest host; zero for no stalls
+  std::vector<u32> busy{};  // seats whose hosts stall all the time instead
   u32 lost_per_mille = 0;
   Duration depose_gap{};  // the leader is changed this often, to time that
 
