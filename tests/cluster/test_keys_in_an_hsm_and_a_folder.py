@@ -51,8 +51,10 @@ def test_a_key_that_softhsm_made_signs_a_founding(scratch, monkeypatch):
     motion, signer = scratch / "origin" / "founding.motion", program(scratch / "signer", SIGNER)
     unsigned = motion.read_bytes()
 
+    # The longer message goes through a file, since pkcs11-tool signs whatever its first read returns.
+    longer = f"(cat; echo) >{scratch / 'longer'}; {signer} <{scratch / 'longer'}"
     for script, words in [("exit 3", "exit status 3"), ("echo done", "wrote 5 bytes"), ("cat", "no operator's"),
-                          (f"(cat; echo) | {signer}", "no operator's"), (f"PIN=654321 {signer}", "exit status"), ("yes", "exit status")]:
+                          (longer, "no operator's"), (f"PIN=654321 {signer}", "exit status"), ("yes", "exit status")]:
         said = keelhold("admin", "sign", motion, "--signer", program(scratch / "bad", f"#!/bin/sh\n{script}\n"), check=False)
         assert said.returncode == 1 and words in said.stderr and "FOUNDS" in said.stdout, script
     assert "no program" in admin("sign", motion, "--signer", scratch / "missing", check=False)["error"]
