@@ -46,7 +46,8 @@ def test_payments_outlast_a_site_and_wait_for_one_seat_more(
             stack.enter_context(Attacker(cluster, "--seat", third[0], "--persist", attack)).seat()
         machines.power_off(machines.machines(*lost))
         cluster.wait_for_progress()
-        wait_until("no other site may go", lambda: list(sites_that_may_go(cluster)) == [f"site{first}"])
+        assert set(sites_that_may_go(cluster)) <= {f"site{first}"}
+        wait_until("only the lost site may go", lambda: list(sites_that_may_go(cluster)) == [f"site{first}"])
         cluster.rebuild(second[0])
         cluster.wait_for_progress()
         # An attacker may vote, so it is stopped too.

@@ -51,8 +51,11 @@ void Recycler::destroy(HostId host) {
       stage_.fail("seat {} has two hosts destroyed at once", seat_.seat());
   }
   for (Bay bay = 0; bay < machine.bays(); ++bay) {
-    // Junk that a thief of the warden's key has put there since has no lease.
-    const bool has_disk = machine.role() == Role::replica && machine.disk(bay).last_lease;
+    // Junk that a thief of a warden's key has put there since has no lease.
+    const bool may_have_junk = stage_.counts().contains("wardens stolen");
+    const bool has_disk =
+        machine.role() == Role::replica &&
+        (machine.disk(bay).last_lease || (!may_have_junk && !machine.disk(bay).files.names().empty()));
     if (has_disk || machine.aside() || machine.process(bay) != nullptr)
       stage_.fail("host {}/{} is destroyed with a disk or a process", seat_.seat(), host);
   }
