@@ -29,12 +29,13 @@ def pytest_addoption(parser):
 
 
 def pytest_collection_modifyitems(config, items):
-    """Workers take the tests in a fixed, mixed order, so that a file of heavy ones does not run all at once."""
+    """Workers take the tests in a fixed, mixed order, so that a file of heavy ones does not run all at once.
+    The longest go first, or the others would wait for them at the end."""
     if config.getoption("--without-first"):
         first = set(Path(__file__).with_name("first.txt").read_text().splitlines())
         items[:] = [item for item in items if item.nodeid not in first]
     if hasattr(config, "workerinput"):
-        items.sort(key=lambda item: zlib.crc32(item.nodeid.encode()))
+        items.sort(key=lambda item: (not item.get_closest_marker("long"), zlib.crc32(item.nodeid.encode())))
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -5,6 +5,8 @@ Segments of 64 entries make the load's deep statements and resends reach the vau
 
 import re
 
+import pytest
+
 from harness import Process, Row, stores, wait_until
 from harness.rebuilds import SHORT_PERIOD, RebuildWatch
 from harness.stores import copies_of, store_of, vault_of, wait_until_history_is_complete
@@ -68,8 +70,10 @@ def test_damage_in_all_seats_but_one_is_bypassed_and_repaired(new_cluster):
     wait_until("the repairs are reported", lambda: all(f"segment {number} is repaired" in cluster.log(seat)
                                                        for seat in range(1, cluster.replicas) for number in (0, 1, 2)))
     for seat in range(cluster.replicas):
-        assert sorted(re.findall(r"(\w+ [\d-]+) is repaired", cluster.log(seat))) == (
-            ["segment 0", "segment 1", "segment 2"] if seat else [])
+        # A vault and its successor may both report a repair. The copies above show that it was written once.
+        reports = re.findall(r'"incarnation":(\d+),"message":"(\w+ [\d-]+) is repaired', cluster.log(seat))
+        assert len(set(reports)) == len(reports) == cluster.log(seat).count(" is repaired")
+        assert {what for _, what in reports} == ({"segment 0", "segment 1", "segment 2"} if seat else set())
     cluster.verify()
 
 
@@ -112,6 +116,7 @@ def test_stores_emptied_one_after_another(new_cluster):
     cluster.verify()
 
 
+@pytest.mark.long
 def test_a_refill_that_is_cut_short_goes_on_where_it_was(new_cluster):
     cluster = new_cluster(segment_bits=SEGMENT_BITS, history="20MB")
     store = store_of(cluster, 0)

@@ -4,6 +4,8 @@ from collections import defaultdict
 from dataclasses import dataclass
 from statistics import mode
 
+import pytest
+
 from harness import Process, stores, wait_until
 from harness.rebuilds import SHORT_PERIOD, leased_processes
 
@@ -69,6 +71,7 @@ def measure_a_period(new_cluster, history):
     return Period(*usual, sum(file.stat().st_size for file in new) / entries)
 
 
+@pytest.mark.long
 def test_a_period_costs_the_same_with_a_hundred_times_the_history(new_cluster):
     small, large = (measure_a_period(new_cluster, history) for history in ("1MB", "100MB"))
     print(small, large)

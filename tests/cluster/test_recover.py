@@ -7,6 +7,8 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from harness import Cluster, keelhold
 from harness.changeover import kill_at_move
 from harness.gateway import dated_key
@@ -202,6 +204,7 @@ def test_two_seats_of_four_are_lost_and_then_three(new_cluster, scratch):
     cluster.verify()
 
 
+@pytest.mark.long
 def test_many_machines_are_recovered_by_operators_who_sign_apart(scratch, request):
     cluster = Cluster(scratch)
     request.addfinalizer(cluster.destroy)

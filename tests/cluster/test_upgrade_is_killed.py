@@ -82,6 +82,7 @@ def some(count):
     return sorted({1 + index * (count - 1) // 4 for index in range(5)}) if count else []
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("machine", ["seat0", "seat1-replica0", "seat0-replica1", "seat1-vault0"])
 @pytest.mark.parametrize("name", ["many-machines", "2-upgraded-many-machines"])
 def test_a_machine_is_killed_at_each_write(network, old_cluster, name, machine):
@@ -95,6 +96,7 @@ def kill_a_whole_cluster(old, choose):
     Attempts(old, old.dir, "--images", small_images(old.home / "small", "v")).kill_at(choose, (now, now + 1))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("name", ["stopped", "never-started", "2-upgraded"])
 def test_a_whole_cluster_is_killed_at_some_writes(network, old_cluster, name):
     kill_a_whole_cluster(old_cluster(name), some)

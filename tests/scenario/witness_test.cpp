@@ -199,31 +199,34 @@ TEST_F(Witnessed, AllFourDisksAreOld) {
   for (Seat seat = 0; seat < 4; ++seat) EXPECT_FALSE(has_alarm(seat, "batches_lost")) << seat;
 }
 
+// Whether a handover is under way, and which 10 ms of it. Under the sanitizers all at once took 11 minutes.
+class WitnessedMoments : public Witnessed, public testing::WithParamInterface<std::tuple<bool, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(Quarters, WitnessedMoments, testing::Combine(testing::Bool(), testing::Range(0, 4)));
+
 // The witnesses are quicker than the replicas' own disks, so they run ahead. One seat never comes back, nor
 // does one witness of each other seat.
-TEST_F(Witnessed, ThreeSeatsResumeAfterAPowerCutAtAnyMomentOfATransferOrHandover) {
-  for (const bool in_handover : {false, true}) {
-    for (Duration after{}; after < 40ms; after += 400us) {
-      SCOPED_TRACE(
-          fmt::format("{} after {:.4f} s", in_handover ? "handover" : "transfer", in_seconds(after)));
-      begin();
-      ASSERT_TRUE(settles());
-      for (Seat seat = 0; seat < 4; ++seat) replica(seat).runtime().options().log_sync = 4ms;
-      if (in_handover) {
-        rebuild(3);
-        ASSERT_TRUE(eventually([&] { return report(0).epoch > Epoch{}; }));
-      }
-      for (Duration waited{}; waited < after; waited += 400us) {
-        pay();
-        stage().run_for(400us);
-      }
-      cut_all_power();
-      for (Seat seat = 0; seat < 3; ++seat) machines(seat).boot_all_but(*witnesses(seat)[seat]);
-      pay();
-      ASSERT_TRUE(waits_for_the_word({0, 1, 2}));
-      ASSERT_TRUE(is_answered_within(60s)) << world().describe_seats() << stage().failure().value_or("");
-      ASSERT_EQ(stage().failure(), std::nullopt);
+TEST_P(WitnessedMoments, ThreeSeatsResumeAfterAPowerCutAtAnyMomentOfATransferOrHandover) {
+  const auto [in_handover, quarter] = GetParam();
+  for (Duration after = quarter * 10ms; after < (quarter + 1) * 10ms; after += 400us) {
+    SCOPED_TRACE(fmt::format("{} after {:.4f} s", in_handover ? "handover" : "transfer", in_seconds(after)));
+    begin();
+    ASSERT_TRUE(settles());
+    for (Seat seat = 0; seat < 4; ++seat) replica(seat).runtime().options().log_sync = 4ms;
+    if (in_handover) {
+      rebuild(3);
+      ASSERT_TRUE(eventually([&] { return report(0).epoch > Epoch{}; }));
     }
+    for (Duration waited{}; waited < after; waited += 400us) {
+      pay();
+      stage().run_for(400us);
+    }
+    cut_all_power();
+    for (Seat seat = 0; seat < 3; ++seat) machines(seat).boot_all_but(*witnesses(seat)[seat]);
+    pay();
+    ASSERT_TRUE(waits_for_the_word({0, 1, 2}));
+    ASSERT_TRUE(is_answered_within(60s)) << world().describe_seats() << stage().failure().value_or("");
+    ASSERT_EQ(stage().failure(), std::nullopt);
   }
 }
 
