@@ -50,6 +50,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [What the fixes since 87b95cb8 cost](the-cost-of-the-later-fixes.md)
 - [The first figures without dials, debts and the flood's limits together](the-first-figures-without-dials.md)
 - [A simulated attacker who moves between seats](the-moving-attacker.md)
+- [The second national run](the-second-national-run.md)
 - [Where the time goes at full size](time-at-full-size.md)
 - [Trying to break the witnesses](trying-to-break-the-witnesses.md)
 - [Two tiers of tests, and where their time goes](two-tiers-of-tests.md)
