@@ -6,10 +6,10 @@ Eight changes were merged within an hour, each tested on its own base. Somebody 
 ## What became weaker
 | Test | Before | Now | To do |
 |---|---|---|---|
-| `BuyASilentDoorNoTime` | 45 ms | Deleted | [S1763](bugs/s1763-a-new-gateway-waits-at-a-silent-door.md) |
+| `BuyASilentDoorNoTime` | 45 ms | Deleted | Done: [S1763](bugs/s1763-a-new-gateway-waits-at-a-silent-door.md) |
 | `Replays.RefuseEveryChangedBit*` | Every byte | Skips part of an admission | [W1762](bugs/w1762-the-audit-trusts-who-shares-a-key.md) |
-| `TwoFreeRiders*` | Exactly two copies | Exactly two races | Count the copies again |
-| `ADoorThatHurriesForEachRace*` | The attacker hurries at every copy | Only at a trial's | Have it hurry in races too |
+| `TwoFreeRiders*` | Exactly two copies | Exactly two races | Done: it counts them again. They are four, two in each race |
+| `ADoorThatHurriesForEachRace*` | The attacker hurries at every copy | Only at a trial's | Done: it also hurries for a request that is raced while it holds it, and for the next |
 | `test_spare_seats.py`, which is new | The first reading of `status` is right | Any within 120 s | Refuse a reading that lists too many sites |
 | The simulator's check of a destroyed host, which is new | No file | No process, leased disk or disk set aside | Excuse other files only beside a thief |
 | Three scenarios of [S1540](bugs/s1540-false-roll-calls-win-the-lead.md) | A lone restarted seat votes again unaided; one looked for `seats_awaited` | It is rebuilt; no look for that alarm | Look for the alarm again |

@@ -4,6 +4,8 @@
 
 **Found by** a test of real processes, by somebody who had not written [races and trials](../races-and-trials.md).
 
-**Likely cause.** The timeout doubles at each race that every door loses, up to 16 s, and only answers bring it down. A gateway at a silent door gets none.
+**Cause.** The timeout doubles at each race that every door loses, up to 16 s, and only answers bring it down. A gateway at a silent door gets none.
 
-**Open.** Asking costs little, since a door holds the question, so the time before a gateway asks could have a lower cap than the time before it copies. That has not been tried, and there is no test yet.
+**Fix.** A gateway [asks its spare doors](../asking-before-the-timeout.md) after 2 s at the latest, whatever its timeout.
+
+**Test.** `EarlyQuestions.StallsInARowHideASilentDoorForTwoSecondsAtMost`, which is simulated. The run of real processes was not repeated.

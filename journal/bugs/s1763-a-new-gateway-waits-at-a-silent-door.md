@@ -6,4 +6,7 @@
 
 **Cause.** A new gateway's first timeout was 60 ms. Between sites that made 60,000 gateways copy their first requests, so it is now 400. Every command is a new gateway.
 
-**Open.** Doors now hold a question while they are slow, so a new gateway could ask early and still copy little. That has not been tried, and the test has not been restored.
+**Fix.** Each door's greeting says what a request usually takes there. A new gateway [asks its spare doors](../asking-before-the-timeout.md) after 2.5 times the shortest of those, and 40 ms at least.
+Doors of 0.3.2 tell nothing, so during an upgrade it may still be 400 ms.
+
+**Test.** `SlowDials.BuyASilentDoorNoTime`. It once read the timeout, and now sees the request reach an honest door within 45 ms, past two silent ones.

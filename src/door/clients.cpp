@@ -7,6 +7,7 @@ namespace {
 constexpr u32 strangers = ~u32{0};
 static_assert(strangers != Clients::disputed_keys);
 constexpr Duration longest_drain = 5min;
+constexpr Duration time_to_move = 1s;
 constexpr Duration greeting_gap = 500us;
 constexpr int greeting_burst = 8;
 
@@ -157,8 +158,11 @@ void Clients::throttle(CallerId caller, const Payer& payer) {
 void Clients::greet(CallerId caller) {
   callers_.at(caller).members_version = replicas_.members_version();
   const DoorState state = state_for(caller);
-  links_.send(caller, Greeting{own_, state, replicas_.members(),
-                               state == DoorState::leaving ? successor_ : std::nullopt});
+  links_.send(caller, Greeting{own_,
+                               state,
+                               replicas_.members(),
+                               state == DoorState::leaving ? successor_ : std::nullopt,
+                               {quotas_.round_trip_target()}});
 }
 
 // Along with answers, so the busiest gateways hear first, and at a pace that makes no wave.
@@ -190,7 +194,9 @@ void Clients::drain(const Drain& drain) {
   if (draining == draining_) return;
   draining_ = draining;
   departures_.clear();
-  const auto spread = static_cast<u64>(std::min(drain.within, longest_drain).count());
+  // The last to be told need time to reach the successor, or they take this seat for lost and dial another.
+  const Duration within = std::min(drain.within, longest_drain);
+  const auto spread = static_cast<u64>((within - std::min(within / 5, time_to_move)).count());
   for (auto& [caller, known] : callers_) {
     if (draining) {
       departures_.emplace_back(runtime_.now() + Duration(runtime_.random() % spread), caller);

@@ -49,6 +49,8 @@ class Quotas {
   explicit Quotas(Runtime& runtime) : runtime_(runtime) {}
 
   void set_quorum_delay(Duration delay) { quorum_delay_ = delay; }
+  // What a request spends in the lane while the cluster keeps up.
+  Duration round_trip_target() const;
 
   // For work that has been done already.
   void charge(const Payer& payer, std::size_t cost);
@@ -92,7 +94,6 @@ class Quotas {
   // member's other gateways.
   using Waiting = FairQueue<Item, FairQueue<Item, FairQueue<Item, FifoQueue<Item>>>>;
 
-  Duration round_trip_target() const;
   std::size_t quota_for(std::size_t units_per_ms) const;
   std::size_t quota_min() const;
   std::size_t quota_of(const Payer& payer, const Member& member) const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/link.hpp"
+#include "protocol/brief_answers.hpp"
 #include "protocol/door_messages.hpp"
 #include "protocol/limits.hpp"
 
@@ -16,7 +17,16 @@ class DoorConnection : public Link<FromDoor, ToDoor> {
 
   DoorConnection(EventLoop& loop, Handshaker& handshaker, const Address& door, const SigningKey& key,
                  Handlers handlers, Urgency urgency = Urgency::usual, Bytes hello = {})
-      : Link(loop, handshaker, door, {key, std::move(hello)}, frame_limits, std::move(handlers), urgency) {}
+      : Link(loop, handshaker, door, {key, std::move(hello)}, frame_limits, restoring(std::move(handlers)),
+             urgency) {}
+
+ private:
+  static Handlers restoring(Handlers handlers) {
+    if (!handlers.on_message) return handlers;
+    handlers.on_message = [next = std::move(handlers.on_message), restorer = AnswerRestorer()](
+                              FromDoor message) mutable { next(restorer.restore(std::move(message))); };
+    return handlers;
+  }
 };
 
 }  // namespace keelhold

@@ -7,6 +7,7 @@
 #include "net/handshaker.hpp"
 #include "net/repeat_callers.hpp"
 #include "net/sockets.hpp"
+#include "protocol/brief_answers.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -47,8 +48,10 @@ struct DoorServer::State {
     PublicKey key{};
     IpAddress ip;
     Time came;
+    codec::Version version = codec::first_version;
     std::optional<u32> member;
     bool answered = false;
+    AnswerShortener::Shown leases_shown{};
   };
 
   Time next_complaint;
@@ -86,7 +89,7 @@ struct DoorServer::State {
     if (!make_room_for(key, member)) return;
     if (member) listener->reserve_room_for(session.peer_address.ip);
     const CallerId caller = next_caller++;
-    callers[caller] = {key, session.peer_address.ip, loop.now()};
+    callers[caller] = {key, session.peer_address.ip, loop.now(), session.version};
     set_member(callers[caller], member);
     // A gateway that is held back keeps its connection, whatever the kernel holds for it. But it needs only
     // one.
@@ -175,6 +178,7 @@ struct DoorServer::State {
   CallerLogic* logic = nullptr;
   MemberOf member_of;
 
+  AnswerShortener shortener;
   CallerId next_caller = 1;
   boost::unordered_flat_map<CallerId, Caller> callers;
   std::set<std::pair<PublicKey, CallerId>> by_key;
@@ -230,6 +234,9 @@ void DoorServer::send(CallerId caller, FromDoor message) {
     state_->unanswered.erase(caller);
     state_->unanswered_but_known.erase(caller);
   }
+  auto* answer = std::get_if<Answer>(&message);
+  if (answer != nullptr && found->second.version >= BriefAnswer::since_version)
+    message = state_->shortener.shorten(std::move(*answer), found->second.leases_shown);
   state_->carrier_of(caller).send(caller, std::move(message));
 }
 

@@ -103,6 +103,8 @@ struct Greeting {
   std::vector<PublicKey> members;
   // From a leaving door: the one that takes its place. Gateways that follow it stay evenly spread.
   std::optional<Lease> successor;
+  // What a request takes here when nothing queues, for a gateway that has had no answer yet. Zero if untold.
+  Since<5, Duration> usual_wait;
 };
 
 // The newest header on one replica's own disk, as it tells one warden. Epochs and incarnations only grow, so
@@ -172,7 +174,30 @@ struct PageReply {
   EntryPage page;
 };
 
-using FromDoor = std::variant<Greeting, Answer, Refusal, DoorStanding, Entries, JournalRun, PageReply>;
+struct BriefAttestation {
+  struct SeatSignature {
+    Seat seat = 0;
+    Signature signature{};
+  };
+
+  BlockHeader header;
+  std::vector<SeatSignature> signatures;
+};
+
+// An Answer without the leases that its connection has carried already. Only the two ends of the connection
+// see it, and no logic does: see brief_answers.hpp.
+struct BriefAnswer {
+  static constexpr codec::Version since_version = 5;
+
+  Result result;
+  u32 index = 0;
+  MerklePath path;
+  StageTimes stages;
+  std::shared_ptr<const BriefAttestation> attested;
+};
+
+using FromDoor =
+    std::variant<Greeting, Answer, Refusal, DoorStanding, Entries, JournalRun, PageReply, BriefAnswer>;
 
 // "Not from here, not now."
 FromDoor empty_reply_to(const HistoryQuery& query);

@@ -282,8 +282,9 @@ void ConnectionPool::poll(WakeTime& wake) {
       for (const Time time : {seat.retry_at, seat.avoid_until}) next.offer(time);
     }
     for (const Connection& one : connections_) {
-      for (const Time time : {one.ends, one.promising_until, one.lingers_until, one.barred_until})
-        next.offer(time);
+      for (const Time time : {one.ends, one.promising_until, one.barred_until}) next.offer(time);
+      // Every request puts this off, so waking for it would cost a quiet gateway one more poll for each.
+      if (connections_.size() > wanted_ || !are_all_open()) next.offer(one.lingers_until);
     }
     arrange_at_ = next.earliest();
   }

@@ -28,6 +28,9 @@ struct Race {
     return found == spares.end() ? legs.front() : *found;
   }
 
+  // Whatever the request's own door does from now on, it loses its place.
+  bool is_lost() const { return !legs.front().took && is_in_time(winner()); }
+
   Leg* leg_at(DoorId door) {
     const auto found = std::ranges::find(legs, door, [](const Leg& leg) { return leg.route.door; });
     return found == legs.end() ? nullptr : &*found;
@@ -37,6 +40,7 @@ struct Race {
   std::size_t operations = 0;
   std::optional<ToDoor> submit;  // of a small one, which is still timed at other doors after its answer
   Time started;
+  Time timed_out;  // which is later, if the gateway asked early
   Duration in_time{};
   std::vector<Leg> legs;  // the request's own door, and then the others by rank
   Time next_round;

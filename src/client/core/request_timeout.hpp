@@ -16,12 +16,22 @@ class RequestTimeout {
   explicit RequestTimeout(std::size_t doors) : memory_(answers_per_door * static_cast<int>(doors)) {}
 
   Duration get() const { return timeout_; }
+  // When the other doors are asked. That is cheap, since they hold the question while they are no quicker. So
+  // it does not wait for a timeout that is only a guess, nor for one that stalls may have left behind.
+  Duration ask_after() const { return std::min(timeout_, is_guess_ ? first_ask_ : latest_ask); }
   // An answer that takes no longer is as quick as usual.
   Duration in_time() const {
     return answers_ == 0 ? timeout_ : std::clamp(2 * usual_, timeout_ / 4, timeout_);
   }
 
+  // The shortest wait that any door tells of counts. So a liar can cause one early race, and no delay.
+  void on_told(Duration usual_wait) {
+    if (usual_wait > 0us)
+      first_ask_ = std::min(first_ask_, std::max(std::min(usual_wait, max) * 5 / 2, min_first_ask));
+  }
+
   void on_answer(Duration took) {
+    is_guess_ = false;
     answers_ = std::min(answers_ + 1, memory_);
     usual_ += (took - usual_) / std::min(answers_, took < usual_ / 4 ? 2 : 8);
     const Duration fitting = std::max(min, usual_ * 5 / 2 + slack);
@@ -32,6 +42,7 @@ class RequestTimeout {
 
   // No door has answered a late request within `waited`. The first time, that may have been a mere stall.
   void back_off(Duration waited) {
+    is_guess_ = false;
     timeout_ = std::min(2 * std::max(timeout_, timeout_ > 2 * prompt ? waited : 0us), max);
     if (answers_ > 0) answers_ = memory_;
   }
@@ -44,10 +55,15 @@ class RequestTimeout {
   // Doubled once, it still lets a request get past f hostile doors in 500 ms.
   static constexpr Duration prompt = 200ms;
   static constexpr Duration max = 16s;
+  static constexpr Duration min_first_ask = 40ms;
+  // An overload that is deeper than this costs each spare door one question in twice this time, at most.
+  static constexpr Duration latest_ask = 2s;
   // A race costs a message to each door.
   static constexpr int answers_per_door = 16;
 
   int memory_;
+  bool is_guess_ = true;
+  Duration first_ask_ = latest_ask;
   int answers_ = 0;  // the first few count for more
   Duration usual_{};
   Duration timeout_ = 2 * prompt;

@@ -10,6 +10,11 @@ constexpr Duration max_large_excuse = 1s;
 // The latency decides which doors count as equally near.
 constexpr Duration latency_step = 32ms;
 constexpr Duration backlog_min = 40ms;
+// Between sites, a cluster that keeps up with a heavy load takes up to six times its quickest answer.
+constexpr Duration max_distance_excuse = 180ms;
+// From this many in flight, requests are spaced so that twice as many more fit in a prompt answer's time.
+// Otherwise they would fill the SendWindow in one clump, and the next call would wait for a whole round trip.
+constexpr std::size_t spaced_from = 64;
 // A request is overdue after three quarters of this at the least, as the gateway's key has it.
 constexpr Duration max_overdue_after = 1s;
 // An overload has payments refused too, but not for this long after they are overdue.
@@ -97,14 +102,27 @@ void Router::fetch_header(std::function<void(const AttestedHeader&)> done) {
 
 bool Router::is_backed_up() const {
   if (in_flight_.size() < 2) return false;
-  if (operations_in_flight_ >= operation_window_.size(quickest_answer_)) return true;
-  return has_queued(in_flight_.front());
+  return operations_in_flight_ >= operation_window_.size(quickest_answer_) || is_gathering_;
 }
 
 // Unlike the timeout, this bound does not get used to a slow cluster.
-bool Router::has_queued(const PendingRequest& request) const {
-  return runtime_.now() - request.last_sent >
-         2 * quickest_answer_ + backlog_min + time_per_operation * request.operations;
+Duration Router::prompt_time() const {
+  return 2 * quickest_answer_ + backlog_min + std::min(4 * quickest_answer_, max_distance_excuse);
+}
+
+Time Router::queues_from(const PendingRequest& request) const {
+  return request.last_sent + prompt_time() + time_per_operation * request.operations;
+}
+
+// The gap between two sendings is two thirds of the time for which the oldest request has been queueing. So an
+// answer that is a little late holds a call up a little, and a deep overload has about two to a round trip.
+Time Router::gathers_until() const {
+  if (in_flight_.size() < 2) return {};
+  const Time queued = queues_from(in_flight_.front());
+  const PendingRequest& newest = in_flight_.back();
+  const Duration spacing = in_flight_.size() >= spaced_from ? prompt_time() / (2 * int{spaced_from}) : 0us;
+  const Duration gap = std::max(2 * (newest.last_sent - queued), spacing);
+  return gap > 0us ? newest.last_sent + gap : Time{};
 }
 
 bool Router::are_payments_refused() const {
@@ -130,7 +148,10 @@ void Router::on_door_message(DoorId door, FromDoor message) {
   if (!std::holds_alternative<Greeting>(message) && !pool_.is_greeted(door)) return;
   exchange_.on_heard();
   std::visit(Overloaded{
-                 [&](const Greeting& greeting) { pool_.on_greeting(door, greeting); },
+                 [&](const Greeting& greeting) {
+                   pool_.on_greeting(door, greeting);
+                   timeout_.on_told(greeting.usual_wait.value);
+                 },
                  [&](Answer& answer) { on_answer(door, std::move(answer)); },
                  [&](const Refusal& refusal) { on_refusal(door, refusal); },
                  [&](const DoorStanding& standing) {
@@ -142,6 +163,7 @@ void Router::on_door_message(DoorId door, FromDoor message) {
                  [&](const Entries& entries) { queries_.on_reply(door, entries.query, message); },
                  [&](const JournalRun& run) { queries_.on_reply(door, run.query, message); },
                  [&](const PageReply& page) { queries_.on_reply(door, page.query, message); },
+                 [](const BriefAnswer& /*which links restore*/) {},
              },
              message);
   take_back_lost();
@@ -184,11 +206,12 @@ void Router::measure(const PendingRequest& request, DoorId door) {
   const bool is_own_door = request.route && request.route->door == door;
   const Duration took = now - (is_own_door ? request.last_sent : request.first_sent.value_or(now));
   if (!is_small(request)) last_large_answer_ = took;
-  operation_window_.on_answer(request.operations, has_queued(request), now);
+  operation_window_.on_answer(request.operations, now > queues_from(request), now);
   if (!is_own_door) return;
-  quickest_answer_ = std::min(quickest_answer_, took);
-  if (race_ && race_->request == request.digest) return;
-  timeout_.on_answer(std::max(took - request.allowance, quickest_answer_));
+  // One that has moved may be answered at once, from its first sending.
+  if (request.last_sent == request.first_sent) quickest_answer_ = std::min(quickest_answer_, took);
+  if (race_ && race_->request == request.digest && now >= race_->timed_out) return;
+  timeout_.on_answer(std::max(took - request.allowance, std::min(quickest_answer_, took)));
   if (pool_.routes().empty() || pool_.routes().front().door != door) return;
   const bool was_demoted = pool_.ranking().demotion(request.route->seat) > 0;
   const Duration latency = pool_.ranking().latency();
@@ -262,8 +285,10 @@ void Router::exchange_if_stuck(WakeTime& wake) {
 }
 
 Time Router::poll() {
-  WakeTime wake(runtime_.now());
+  const Time now = runtime_.now();
+  WakeTime wake(now);
   keep_doors_that_hold_requests();
+  if (race_) leave_lost_race();
   if (race_ && runtime_.now() >= race_->ends) end_race();
   do {
     trials_.poll(wake);
@@ -277,6 +302,8 @@ Time Router::poll() {
   counts_.query_retries = queries_.retries();
   if (race_) wake.offer(race_->ends);
   wake.offer(window_.paused_until());
+  is_gathering_ = now < gathers_until();
+  wake.offer(gathers_until());
   return wake.earliest();
 }
 

@@ -66,7 +66,8 @@ class Router final : public DoorLogic {
 
   // A request submitted now would go out at once.
   bool has_room() const { return waiting_.empty() && can_send(); }
-  // Requests are piling up on the way, so that one more would only wait behind them.
+  // Requests are piling up on the way, so further calls had better gather and share one. Gathering begins and
+  // ends only in poll(), so all that has gathered goes out together, as far as the window of operations allows.
   bool is_backed_up() const;
   std::span<const PublicKey> members() const { return pool_.members(); }
   bool has_all_doors() const { return pool_.are_all_open(); }
@@ -105,7 +106,9 @@ class Router final : public DoorLogic {
 
   static bool is_small(const PendingRequest& request);
   bool can_send() const;
-  bool has_queued(const PendingRequest& request) const;
+  Duration prompt_time() const;
+  Time queues_from(const PendingRequest& request) const;
+  Time gathers_until() const;
   Duration large_excuse(const PendingRequest& request) const;
   Requests::iterator enqueue(Request request, OnAnswer done);
   void on_answer(DoorId door, Answer answer);
@@ -130,6 +133,7 @@ class Router final : public DoorLogic {
   void send_copy(Race::Leg& leg);
   void on_told_wait(DoorId door, const DoorStanding& standing);
   void on_race_answer(Race::Leg* leg);
+  void leave_lost_race();
   void end_race();
 
   Trust& trust_;
@@ -151,6 +155,7 @@ class Router final : public DoorLogic {
   std::size_t refused_payments_ = 0;  // that are still unanswered
   std::optional<Requests::iterator> passing_;
   std::optional<Race> race_;  // one at a time
+  bool is_gathering_ = false;
   Time all_were_late_at_;
   Time answer_asked_at_;
   Duration quickest_answer_ = 5s;

@@ -88,10 +88,9 @@ void RouterLink::send(u64 admissions, const CommandBody& body, OnResult done, Gi
   }
   router_.submit(
       sign(admissions, body),
-      [this, done = std::move(done), sent = runtime_.now(),
-       position = ring_window_.on_sent()](const Answer& answer) {
-        ring_window_.on_result(position, *answer.result.for_gateway());
-        tracer_.begin_answer(answer, sent, router_.answer_asked_at());
+      [this, done = std::move(done), sent = ring_window_.on_sent(runtime_.now())](const Answer& answer) {
+        ring_window_.on_result(sent, *answer.result.for_gateway(), runtime_.now());
+        tracer_.begin_answer(answer, sent.at, router_.answer_asked_at());
         done(*answer.result.for_gateway(), answer.attested->header);
         tracer_.end_answer();
       },

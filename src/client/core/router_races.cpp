@@ -24,7 +24,7 @@ void Router::start_race_if_late(WakeTime& wake) {
   if (race_ || in_flight_.empty()) return;
   // When a stall has just ended, the next request is late too, and its answer is on the way.
   const auto late_at = [&](const PendingRequest& request) {
-    return std::max(request.held_since + request.allowance, all_were_late_at_) + timeout_.get();
+    return std::max(request.held_since + request.allowance, all_were_late_at_) + timeout_.ask_after();
   };
   PendingRequest& request = *std::ranges::min_element(in_flight_, {}, late_at);
   const Time now = runtime_.now();
@@ -34,7 +34,8 @@ void Router::start_race_if_late(WakeTime& wake) {
                .operations = request.operations,
                .submit = is_small(request) ? std::optional(request.submit) : std::nullopt,
                .started = now,
-               .in_time = timeout_.in_time() + request.allowance,
+               .timed_out = now + timeout_.get() - timeout_.ask_after(),
+               .in_time = std::min(timeout_.in_time(), timeout_.ask_after()) + request.allowance,
                .legs = {{*request.route, request.last_sent, request.last_sent}},
                .next_round = now + std::min(now - request.last_sent, max_round)};
   request.held_since = now;
@@ -57,7 +58,7 @@ void Router::run_race(WakeTime& wake) {
     race.next_round = now + std::clamp(age, RequestTimeout::min, max_round);
     for (Race::Leg& leg : race.legs) {
       const bool has_declined = !leg.sent && !leg.question;
-      if (has_declined && race.submit && age >= max_asking_age) {
+      if (has_declined && race.submit && age >= max_asking_age && now >= race.timed_out) {
         send_copy(leg);
       } else if (has_declined || now >= leg.offered + min_resend_gap) {
         ask_for_wait(leg);
@@ -102,13 +103,14 @@ void Router::on_told_wait(DoorId door, const DoorStanding& standing) {
   Race::Leg* leg = race_ ? race_->leg_at(door) : nullptr;
   if (leg == nullptr || leg->question != standing.query) return;
   leg->question.reset();
-  const Duration age = runtime_.now() - *race_->legs.front().sent;
+  const Duration age = std::min(runtime_.now(), race_->answered) - *race_->legs.front().sent;
   if (!race_->submit) {
     leg->is_willing = standing.wait <= age / 2;
     return;
   }
   // After the answer, a copy serves only to time a door that was quicker all along.
-  const bool is_useful = race_->answered == never || runtime_.now() < race_->started + race_->in_time;
+  const bool is_useful = race_->answered == never || (race_->answered >= race_->timed_out &&
+                                                      runtime_.now() < race_->started + race_->in_time);
   if (is_useful && is_worth_a_copy(standing.wait, age)) {
     send_copy(*leg);
     if (race_->ends != never) race_->ends = std::max(race_->ends, runtime_.now() + race_->in_time);
@@ -130,6 +132,13 @@ void Router::on_race_answer(Race::Leg* leg) {
     race.ends = now;
 }
 
+// The race goes on to judge the other doors, but what its loser holds need not wait for that.
+void Router::leave_lost_race() {
+  if (!race_->is_lost()) return;
+  take_back_all(race_->legs.front().route.door);
+  for (PendingRequest& request : waiting_) request.held = {};
+}
+
 void Router::end_race() {
   const Race race = *std::exchange(race_, std::nullopt);
   const Time now = runtime_.now();
@@ -138,7 +147,8 @@ void Router::end_race() {
   // If all doors have lost a race lately, an honest one has.
   const bool are_all_slow =
       &winner == &own || !race.is_in_time(winner) || pool_.ranking().was_demoted_lately(winner.route.seat);
-  if (are_all_slow && race.legs.size() > 1) timeout_.back_off(race.answered - race.started);
+  if (are_all_slow && race.legs.size() > 1 && race.answered >= race.timed_out)
+    timeout_.back_off(race.answered - race.timed_out);
   if (race.is_in_time(winner)) timeout_.on_answer(*winner.took);
   if (&winner == &own) {
     all_were_late_at_ = now;

@@ -29,6 +29,7 @@ TEST_F(TwoColluders, TwoFreeRidersCostARaceEach) {
   for (const Seat seat : colluders()) service.manners[seat].free_rides = true;
   EXPECT_LT(longest_of_payments(20, 2ms), 100ms);
   EXPECT_EQ(gateway()->router().counts().races, 2U);
+  EXPECT_EQ(gateway()->router().counts().hedges, 4U) << "each race copies one request to both spare doors";
   EXPECT_LT(time_to_pay(), 10ms);
 }
 

@@ -141,14 +141,26 @@ TEST_F(OneGateway, ADoorThatHurriesForEachRaceCannotCreepAndIsLeft) {
   const Seat slow = first_seat();
   Duration hold = 12ms;
   Duration worst{};
-  u64 samples = gateway()->router().counts().trial_copies;
+  const RouterCounts& counts = gateway()->router().counts();
+  u64 copies = counts.trial_copies + counts.hedges;
+  std::optional<Request> held;
   service.manners[slow].misread = [&](ToDoor& message) {
     if (!std::holds_alternative<Submit>(message)) return;
-    const u64 samples_now = gateway()->router().counts().trial_copies;
-    const bool is_raced = std::exchange(samples, samples_now) != samples_now;
+    const u64 copies_now = counts.trial_copies + counts.hedges;
+    const bool is_raced = std::exchange(copies, copies_now) != copies_now;
     hold = is_raced ? hold : hold * 21 / 20;
     service.manners[slow].delay = is_raced ? 0ms : hold;
+    held = std::get<Submit>(message).request;
   };
+  // A race's copy comes when the door already holds the request, which it then passes on at once.
+  for (const Seat other : favourites()) {
+    if (other == slow) continue;
+    service.manners[other].misread = [&](ToDoor& message) {
+      const auto* copy = std::get_if<Submit>(&message);
+      if (copy == nullptr || !held || request_digest(copy->request) != request_digest(*held)) return;
+      service.order(*held, [&](const Answer& answer) { service.doors[slow]->tell_all(answer); });
+    };
+  }
   for (int payments = 0; payments < 100; ++payments) worst = std::max(worst, time_to_pay());
   EXPECT_LT(worst, 60ms);
   EXPECT_NE(first_seat(), slow);

@@ -61,7 +61,10 @@ void FakeDoor::tell_all(const FromDoor& message) {
 void FakeDoor::on_caller_up(CallerId caller, const PublicKey& /*key*/) {
   ++service_.connections;
   callers_.insert(caller);
-  send(caller, Greeting{identity_.lease, state_});
+  Greeting greeting{identity_.lease, state_};
+  if (service_.questions == Questions::held)
+    greeting.usual_wait = {service_.manners[identity_.seat()].delay + service_.block_time};
+  send(caller, greeting);
 }
 
 void FakeDoor::announce(DoorState state, Duration spread) {

@@ -45,7 +45,7 @@ struct Manners {
   std::function<void(ToDoor&)> misread;
 };
 
-// What doors do with those about their wait. The doors of 0.3.2 hold none.
+// What doors do with those about their wait. The doors of 0.3.2 hold none, and greet with no usual wait.
 enum class Questions : u8 { answered_at_once, held };
 
 class FakeDoor final : public CallerLogic, public std::enable_shared_from_this<FakeDoor> {

@@ -11,7 +11,8 @@ class OneGateway : public testing::Test {
  protected:
   static constexpr Amount opening_balance = FakeService::opening_balance;
 
-  explicit OneGateway(Seat seats = 4) : service(seats) {}
+  explicit OneGateway(Seat seats = 4, Questions questions = Questions::answered_at_once)
+      : service(seats, 2, questions) {}
 
   void SetUp() override { restart(); }
 

@@ -158,18 +158,49 @@ TEST(RingWindow, OneCommandGoesAtATimeWhileTheRingTurnsOverBetweenTwo) {
     return GatewayResult{.position = rings * limits::remembered_calls, .calls = {{disposition}}};
   };
   RingWindow window;
-  window.on_result(window.on_sent(), at(0, Disposition::behind));  // as beside a sibling
-  const Position first = window.on_sent();
+  window.on_result(window.on_sent({}), at(0, Disposition::behind), {});  // as beside a sibling
+  const RingWindow::Sent first = window.on_sent({});
   ASSERT_TRUE(window.has_room());
-  const Position second = window.on_sent();
-  window.on_result(first, at(1, Disposition::executed));
-  window.on_result(second, at(3, Disposition::behind));
-  window.on_result(window.on_sent(), at(5, Disposition::executed));
-  const Position alone = window.on_sent();
+  const RingWindow::Sent second = window.on_sent({});
+  window.on_result(first, at(1, Disposition::executed), {});
+  window.on_result(second, at(3, Disposition::behind), {});
+  window.on_result(window.on_sent({}), at(5, Disposition::executed), {});
+  const RingWindow::Sent alone = window.on_sent({});
   EXPECT_FALSE(window.has_room());
-  window.on_result(alone, at(5, Disposition::executed));
-  window.on_sent();
+  window.on_result(alone, at(5, Disposition::executed), {});
+  window.on_sent({});
   EXPECT_TRUE(window.has_room());
+}
+
+TEST(RingWindow, StaysWideWhileTheLedgerKeepsWhatLeavesTheRing) {
+  RingWindow window;
+  RingWindow::Sent older = window.on_sent({});
+  for (u64 rings = 1; rings < 10; ++rings) {
+    ASSERT_TRUE(window.has_room());
+    const RingWindow::Sent newer = window.on_sent({});
+    window.on_result(std::exchange(older, newer),
+                     {.position = rings * limits::remembered_calls, .calls = {{}}}, {});
+  }
+}
+
+// At 120,000 entries a second, half of the ring goes by in many a pause of a gateway that pays twice a
+// second.
+TEST(RingWindow, WhatItTurnsWhileNothingIsInFlightDoesNotCount) {
+  const auto at = [](Time time) {
+    return GatewayResult{.position = 120 * static_cast<u64>((time - Time()) / 1ms), .calls = {{}}};
+  };
+  RingWindow window;
+  GatewayResult overtaken = at(Time() + 3s);
+  overtaken.calls = {{Disposition::behind}};
+  window.on_result(window.on_sent({}), overtaken, Time() + 3s);
+  window.on_result(window.on_sent(Time() + 3s), at(Time() + 3100ms), Time() + 3100ms);
+  for (Time now = Time() + 5s; now < Time() + 15s; now += 2s) {
+    const RingWindow::Sent first = window.on_sent(now);
+    ASSERT_TRUE(window.has_room());
+    const RingWindow::Sent second = window.on_sent(now + 100ms);
+    window.on_result(first, at(now + 250ms), now + 250ms);
+    window.on_result(second, at(now + 350ms), now + 350ms);
+  }
 }
 
 }  // namespace

@@ -96,6 +96,23 @@ TEST_F(DoorServers, EachOfManyCallersGetsItsOwnReplies) {
   EXPECT_TRUE(run_until(loop, [&] { return keys.empty(); }));
 }
 
+TEST_F(DoorServers, AnswersWhoseLeasesTravelOnceArriveWhole) {
+  open();
+  std::vector<Bytes> received;
+  const DoorConnection connection(loop, handshaker, door->address(), known_key,
+                                  {.on_message = [&](const FromDoor& one) { received.push_back(encode(one)); }});
+  ASSERT_TRUE(run_until(loop, [&] { return !keys.empty(); }));
+  std::vector<Bytes> sent;
+  for (const u64 lease : {1, 1, 2, 2}) {
+    const AttestedHeader attested{.endorsements = {{.lease = {{.number = lease}}}}};
+    const FromDoor answer = Answer{.attested = std::make_shared<const AttestedHeader>(attested)};
+    sent.push_back(encode(answer));
+    door->send(newest, answer);
+  }
+  ASSERT_TRUE(run_until(loop, [&] { return received.size() == sent.size(); }));
+  EXPECT_EQ(received, sent);
+}
+
 TEST_F(DoorServers, CallersThatKeepComingBackAreServedByAnotherThread) {
   const auto mutex = std::make_shared<std::mutex>();
   const auto threads = std::make_shared<std::set<std::thread::id>>();
