@@ -175,7 +175,9 @@ The developers, reviewers and testers that entries mention were language models.
 - [A change of rights is no new admission](a-change-of-rights-is-no-admission.md)
 - [What a flooding member may cost](a-flooding-member.md) (superseded)
 - [An unknown id is never dropped](an-unknown-id-is-never-dropped.md) (superseded)
+- [A gateway asks before its timeout](asking-before-the-timeout.md)
 - [An audit that cannot be misled, and does not stop the cluster](auditing.md)
+- [What a request costs between gateway and door](between-gateway-and-door.md)
 - [Choosing a door: a score, a hedge, canaries and ejection](choosing-a-door.md) (superseded)
 - [Clearing for members: paths, clients and commands](clearing-for-members.md)
 - [Holds, returns, caps and windows](clearing-rules.md)
@@ -209,3 +211,4 @@ The developers, reviewers and testers that entries mention were language models.
 - [Executing format 2 in replicas, and serving the feed](serving-format-2.md)
 - [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md) (superseded)
 - [The member's index: records that a reader can miss](the-members-index.md)
+- [When a gateway holds calls back](when-a-gateway-holds-calls-back.md)
