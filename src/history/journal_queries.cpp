@@ -325,7 +325,7 @@ JournalQueries::Next JournalQueries::find(Id id, Query& query, Position first, c
 }
 
 JournalQueries::Next JournalQueries::find(Id id, Query& query, const NumberIn& wanted) {
-  if (!recent_.catch_up()) return Next::step;
+  if (!recent_.catch_up(wanted.stream.kind)) return Next::step;
   const auto position = recent_.find(wanted.stream, wanted.number);
   if (!position) return search_entries(id, wanted);
   return find(id, query, *position, wanted);

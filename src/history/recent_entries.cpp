@@ -12,6 +12,8 @@ constexpr std::size_t segments_kept = 4;
 constexpr std::size_t bytes_kept = 256 * mib;
 constexpr u64 entries_per_step = 64;
 constexpr u64 buckets_per_entry = 2;
+// A number in each of two feeds.
+constexpr u64 max_rows_of_a_kind = 2;
 
 }  // namespace
 
@@ -64,43 +66,66 @@ std::size_t RecentEntries::bucket(Stream stream, u64 number) const {
   return ((mixed ^ (mixed >> 32U)) * salt_) >> (64 - std::countr_zero(buckets_per_entry * segment_entries_));
 }
 
-bool RecentEntries::catch_up() {
-  std::erase_if(indexes_, [&](const auto& one) {
-    return one.first != journal_->sealed() && sealed(one.first) == nullptr;
-  });
-  indexes_.try_emplace(journal_->sealed());
-  u64 budget = entries_per_step;
-  for (auto& [number, index] : indexes_) {
-    const Position start = number * segment_entries_;
-    while (index.entries < std::min(segment_entries_, journal_->size() - start)) {
-      if (budget-- == 0) return false;
-      take_in(index, start + index.entries);
+// The tail's index takes the memory of one that is dropped, since fresh pages cost as much as filling them.
+void RecentEntries::follow_journal(Indexes& indexes) const {
+  Index spare;
+  for (auto one = indexes.begin(); one != indexes.end();) {
+    if (one->first == journal_->sealed() || sealed(one->first) != nullptr) {
+      ++one;
+    } else {
+      spare = std::move(indexes.extract(one++).mapped());
     }
+  }
+  const auto [tail, is_new] = indexes.try_emplace(journal_->sealed());
+  if (!is_new) return;
+  tail->second = {.newest = std::move(spare.newest), .rows = std::move(spare.rows)};
+  tail->second.rows.clear();
+}
+
+bool RecentEntries::catch_up(Stream::Kind kind) {
+  Indexes& indexes = indexes_[kind];
+  follow_journal(indexes);
+  u64 budget = entries_per_step;
+  for (auto& [number, index] : indexes) {
+    const Position start = number * segment_entries_;
+    const u64 missing = std::min(segment_entries_, journal_->size() - start) - index.entries;
+    if (missing > 0) take_in(index, kind, start + index.entries, std::min(missing, budget));
+    if (missing > budget) return false;
+    budget -= missing;
   }
   return true;
 }
 
-void RecentEntries::take_in(Index& index, Position position) {
+// Entries and buckets both miss the cache. Those misses overlap only in loops that do little else.
+void RecentEntries::take_in(Index& index, Stream::Kind kind, Position first, u64 count) {
   if (index.entries == 0) {
     index.newest.assign(buckets_per_entry * segment_entries_, none);
-    index.rows.reserve(max_rows_of_an_entry * segment_entries_);
+    index.rows.reserve(max_rows_of_a_kind * segment_entries_);
   }
-  const auto offset = static_cast<u32>(index.entries++);
+  for (u64 taken = 0; taken < count; ++taken)
+    prefetch_bytes(entry(first + taken).data(), JournalEntry::encoded_bytes);
   rows_.clear();
-  append_rows(entry(position), 0, rows_);
+  for (u64 taken = 0; taken < count; ++taken)
+    append_rows(entry(first + taken), static_cast<u16>(taken), rows_);
+  const std::size_t rows_before = index.rows.size();
   for (const IndexRow& row : rows_) {
+    if (row.stream.kind != kind) continue;
+    const auto offset = static_cast<u32>(index.entries + row.child);
     if (row.count > 1) {
       index.voids[{row.stream, row.first}] = {row, offset};
-      continue;
+    } else {
+      index.rows.push_back({row.stream, row.first, offset});
     }
-    u32& newest = index.newest[bucket(row.stream, row.first)];
-    index.rows.push_back({row.stream, row.first, offset, newest});
-    newest = static_cast<u32>(index.rows.size() - 1);
   }
+  for (std::size_t place = rows_before; place < index.rows.size(); ++place) {
+    Row& row = index.rows[place];
+    row.earlier = std::exchange(index.newest[bucket(row.stream, row.number)], static_cast<u32>(place));
+  }
+  index.entries += count;
 }
 
 std::optional<Position> RecentEntries::find(Stream stream, u64 number) const {
-  for (const auto& [segment, index] : indexes_) {
+  for (const auto& [segment, index] : indexes_.at(stream.kind)) {
     if (index.entries == 0) continue;
     const Position start = segment * segment_entries_;
     for (u32 place = index.newest[bucket(stream, number)]; place != none; place = index.rows[place].earlier) {

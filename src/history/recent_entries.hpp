@@ -12,8 +12,8 @@ namespace keelhold {
 // The entries that a replica has in memory: the journal's tail, and the segments that it sealed last. So a
 // follower never needs the disk just because a segment was sealed between two of its queries.
 //
-// The index of ids and feed numbers is built only when somebody asks, a little at a time, so that it costs
-// execution nothing.
+// The index of ids, and that of feed numbers, is built only when somebody asks for such a number, and a
+// little at a time. That takes the time of the thread that votes.
 class RecentEntries {
  public:
   // The salt keeps anybody from choosing numbers that share a bucket.
@@ -27,8 +27,8 @@ class RecentEntries {
   // With its whole siblings within its segment. Nothing if it is not in memory.
   std::optional<FoundEntry> at(Position position) const;
 
-  // Indexes some more entries. True once it has all.
-  bool catch_up();
+  // Indexes some more entries, for streams of that kind. True once it has all.
+  bool catch_up(Stream::Kind kind);
   // Only when caught up. It does not look in a segment that nobody asked about while that was the tail.
   std::optional<Position> find(Stream stream, u64 number) const;
 
@@ -54,17 +54,20 @@ class RecentEntries {
     std::map<std::pair<Stream, u64>, VoidIds, std::greater<>> voids;
   };
 
+  using Indexes = std::map<SegmentNumber, Index, std::greater<>>;
+
   const SealedSegment* sealed(SegmentNumber number) const;
   ByteView entry(Position position) const;
   std::size_t bucket(Stream stream, u64 number) const;
-  void take_in(Index& index, Position position);
+  void follow_journal(Indexes& indexes) const;
+  void take_in(Index& index, Stream::Kind kind, Position first, u64 count);
 
   u64 segment_entries_;
   u64 salt_;
   const Journal* journal_ = nullptr;
   std::deque<SealedSegment> sealed_;  // consecutive
-  std::map<SegmentNumber, Index, std::greater<>> indexes_;
-  std::vector<IndexRow> rows_;  // of the entry that is being taken in
+  std::map<Stream::Kind, Indexes> indexes_;
+  std::vector<IndexRow> rows_;  // of the entries that are being taken in
 };
 
 }  // namespace keelhold
