@@ -92,11 +92,17 @@ Expected<bool> DoorSource::has_entry(Position position, ByteView entry) {
 
 Expected<> DoorSource::read_journal(Position start, const BlockHeader& header, const TakeSlice& take) {
   const u64 width = slice_entries(cluster_);
+  const u64 slices = (header.journal_size - std::min(start, header.journal_size)) / width;
+  std::vector<Router*> routers{&operator_.router};
+  while (routers.size() < std::min(max_connections, slices / slices_worth_a_connection))
+    routers.push_back(&more_of_operator_.emplace_back(*this, operator_.key).router);
+  const u64 window = routers.size() * slices_ahead * width;
   std::map<Position, HashedSlice> arrived;
   Position unasked = start;
   for (Position next = start; next < header.journal_size; next += width) {
-    for (; unasked < std::min(header.journal_size, next + slices_ahead * width); unasked += width) {
-      operator_.router.ask(slice_query(cluster_, header, unasked, [&arrived, unasked](HashedSlice slice) {
+    for (; unasked < std::min(header.journal_size, next + window); unasked += width) {
+      Router& router = *routers[unasked / width % routers.size()];
+      router.ask(slice_query(cluster_, header, unasked, [&arrived, unasked](HashedSlice slice) {
         arrived.emplace(unasked, std::move(slice));
       }));
     }
@@ -105,6 +111,7 @@ Expected<> DoorSource::read_journal(Position start, const BlockHeader& header, c
     }
     KEELHOLD_TRY(take(arrived.extract(next).mapped()));
   }
+  more_of_operator_.clear();
   return {};
 }
 
@@ -167,6 +174,7 @@ DoorSource::Caller& DoorSource::reader(GatewayId gateway) {
 bool DoorSource::run_until(const std::function<bool()>& is_done) {
   const auto poll = [this] {
     Time wake = operator_.router.poll();
+    for (Caller& caller : more_of_operator_) wake = std::min(wake, caller.router.poll());
     for (auto& [gateway, caller] : readers_) wake = std::min(wake, caller.router.poll());
     return wake;
   };

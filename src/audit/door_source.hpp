@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "audit/audit.hpp"
 #include "client/core/receipt.hpp"
 #include "client/core/router.hpp"
@@ -24,7 +26,11 @@ class DoorSource final : public AuditSource {
   Expected<bool> has_entry(Position position, ByteView entry);
 
  private:
+  // On one connection, which a door closes if it has more replies waiting.
   static constexpr u64 slices_ahead = 8;
+  // Between sites those bring about 110,000 entries a second, so a long journal is read on several.
+  static constexpr u64 max_connections = 4;
+  static constexpr u64 slices_worth_a_connection = 512;
   // Few enough to leave the lanes to the payments.
   static constexpr std::size_t orders_at_once = 16;
   static constexpr std::size_t most_readers = 256;
@@ -50,6 +56,7 @@ class DoorSource final : public AuditSource {
   Duration patience_;
   Trust trust_;
   Caller operator_;
+  std::list<Caller> more_of_operator_;
   std::map<GatewayId, Caller> readers_;
 };
 
