@@ -4,5 +4,8 @@ target_include_directories(keelhold_bench PUBLIC ${CMAKE_SOURCE_DIR})
 add_executable(keelhold-ledger-bench ledger/main.cpp)
 target_link_libraries(keelhold-ledger-bench PRIVATE keelhold_ledger)
 
+add_executable(keelhold-block-bench ledger/blocks.cpp)
+target_link_libraries(keelhold-block-bench PRIVATE keelhold_execution keelhold_os)
+
 add_executable(keelhold-http-load http/main.cpp)
 target_link_libraries(keelhold-http-load PRIVATE keelhold_base)

@@ -17,3 +17,11 @@ function(keelhold_layer name)
     keelhold_use_precompiled(keelhold_${name} layers)
   endif()
 endfunction()
+
+# Every replica runs these for every request, on one thread. Clang's `flatten` goes one call deep, so the codec
+# would make a call for each struct, and copy whole rows for one field. See journal/a-cheap-executor.md.
+function(keelhold_inline_deeply)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND NOT KEELHOLD_SANITIZER)
+    set_source_files_properties(${ARGN} PROPERTIES COMPILE_OPTIONS "-mllvm;-inline-threshold=1500")
+  endif()
+endfunction()

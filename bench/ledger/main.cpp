@@ -196,23 +196,23 @@ class Bench {
   }
 
   void execute(const std::vector<GatewayCommand>& commands) {
-    const auto body_of = [&](std::size_t index) -> CommandBody& { return bodies_[index % bodies_.size()]; };
     begin_block(1us);
     results_.clear();
-    // A command is decoded two turns before it runs. An index before the first wraps around, and is skipped.
-    for (std::size_t turn = 0; turn < commands.size() + 2; ++turn) {
-      if (turn < commands.size()) {
-        KEELHOLD_ASSERT(read_body(commands[turn], body_of(turn)));
-        prefetch(ledger_.state(), commands[turn], body_of(turn), Prefetch::addresses);
+    for (std::span rest(commands); !rest.empty();) {
+      const auto group = rest.first(std::min(rest.size(), bodies_.size()));
+      for (std::size_t index = 0; index < group.size(); ++index) {
+        KEELHOLD_ASSERT(read_body(group[index], bodies_[index]));
+        wanted_.add(ledger_.state(), group[index], bodies_[index]);
       }
-      if (turn - 1 < commands.size())
-        prefetch(ledger_.state(), commands[turn - 1], body_of(turn - 1), Prefetch::rows);
-      if (turn < 2) continue;
-      ledger_.execute(commands[turn - 2], &body_of(turn - 2), {}, result_);
-      append_encoded(results_, result_);
-      const CallResult& call = result_.calls.at(0);
-      is_right_ = is_right_ && call.disposition == Disposition::executed && call.verdict == Verdict::ok &&
-                  call.verdicts.empty();
+      wanted_.fetch(ledger_.state(), ledger_.kept_calls());
+      for (std::size_t index = 0; index < group.size(); ++index) {
+        ledger_.execute(group[index], &bodies_[index], {}, result_);
+        append_encoded(results_, result_);
+        const CallResult& call = result_.calls.at(0);
+        is_right_ = is_right_ && call.disposition == Disposition::executed && call.verdict == Verdict::ok &&
+                    call.verdicts.empty();
+      }
+      rest = rest.subspan(group.size());
     }
   }
 
@@ -255,7 +255,8 @@ class Bench {
   bool is_right_ = true;
   std::optional<std::vector<Earlier>> kept_;
   // Reused, as a replica would.
-  std::array<CommandBody, 3> bodies_;
+  std::array<CommandBody, WantedRows::operations_at_once> bodies_;
+  WantedRows wanted_;
   GatewayResult result_;
   Bytes results_;
   Bytes entries_;

@@ -5,6 +5,8 @@ namespace {
 
 // Fewer take less time than waking a thread does.
 constexpr u64 least_operations_for_a_job = 8;
+// With fewer, a helper would get next to nothing to hash.
+constexpr u64 min_operations_for_a_helper = 512;
 // About 10 ms of work at peak.
 constexpr std::size_t blocks_per_run = 16;
 
@@ -15,9 +17,9 @@ u64 operations_in(const std::vector<SharedBatch>& batches) {
 }
 
 // Fills in all but the block and its batches.
-void execute(StateMachine& machine, Executor::Finished& finished) {
+void execute(StateMachine& machine, Executor::Finished& finished, SideWork& side) {
   const Position first = machine.ledger().journal().size();
-  finished.execution = machine.execute(finished.block, finished.batches);
+  finished.execution = machine.execute(finished.block, finished.batches, side);
   if (finished.execution.needs_later_release) return;
   finished.sealed = machine.ledger().journal().take_sealed();
   finished.counts = count_entries(machine.ledger().journal(), finished.sealed, first);
@@ -48,11 +50,12 @@ const StateMachine& Executor::machine() const {
   return *machine_;
 }
 
-std::vector<Executor::Executed> Executor::execute_run(StateMachine& machine, std::vector<Finished> blocks) {
+std::vector<Executor::Executed> Executor::execute_run(StateMachine& machine, std::vector<Finished> blocks,
+                                                      SideWork& side) {
   std::vector<Executed> run;
   const Ledger& ledger = machine.ledger();
   for (Finished& block : blocks) {
-    execute(machine, block);
+    execute(machine, block, side);
     run.push_back(
         {std::move(block), machine.chain(), ledger.state().counters().version, ledger.gateway_count()});
     const Execution& execution = run.back().finished.execution;
@@ -65,19 +68,27 @@ std::vector<Executor::Executed> Executor::execute_run(StateMachine& machine, std
 
 void Executor::start_job(std::vector<Finished> blocks) {
   output_->is_job_running = true;
+  const auto side = std::make_shared<SideWork>();
+  const bool wants_helper = std::ranges::any_of(
+      blocks, [](const Finished& one) { return operations_in(one.batches) >= min_operations_for_a_helper; });
   runtime_->run(
       Queue::execute,
-      [machine = machine_, blocks = std::move(blocks)]() mutable {
-        return execute_run(*machine, std::move(blocks));
+      [machine = machine_, blocks = std::move(blocks), side]() mutable {
+        side->open();
+        std::vector<Executed> run = execute_run(*machine, std::move(blocks), *side);
+        side->close();
+        return run;
       },
       [output = output_](std::vector<Executed> run) {
         output->is_job_running = false;
         std::ranges::move(run, std::back_inserter(output->untaken));
       });
+  if (wants_helper) runtime_->submit(Queue::compute, [side] { side->help(); }, [] {});
 }
 
 void Executor::execute_now(Finished block) {
-  output_->untaken.push_back(std::move(execute_run(*machine_, {std::move(block)}).front()));
+  SideWork unhelped;
+  output_->untaken.push_back(std::move(execute_run(*machine_, {std::move(block)}, unhelped).front()));
 }
 
 void Executor::execute_ahead(const std::function<const Block*(Height)>& decided, const BatchFinder& find) {

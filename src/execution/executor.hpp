@@ -65,7 +65,7 @@ class Executor {
   };
 
   // Stops after a block that ends its epoch, or that this release cannot execute.
-  static std::vector<Executed> execute_run(StateMachine& machine, std::vector<Finished> blocks);
+  static std::vector<Executed> execute_run(StateMachine& machine, std::vector<Finished> blocks, SideWork& side);
   void start_job(std::vector<Finished> blocks);
   void execute_now(Finished block);
   bool is_ahead() const { return output_->is_job_running || !output_->untaken.empty(); }

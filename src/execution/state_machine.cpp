@@ -36,6 +36,10 @@ constexpr u64 mib_per_scale_step = 256;
 // A seat may hand over again after this many blocks, even if their dates say that it is too early. The last
 // handover may have been dated in the future. In an idle cluster, the warden's own retries make the blocks.
 constexpr u64 handover_gap_blocks = 128;
+// About 200 entries with their results, which take several times as long to hash as a helper takes to wake.
+constexpr std::size_t bytes_hashed_at_once = 48 * kib;
+// A single transfer's result has 89.
+constexpr std::size_t usual_result_bytes = 96;
 // Far beyond any real count, and far enough from the end of the range that nothing overflows.
 constexpr u64 largest_count = u64{1} << 62;
 
@@ -72,16 +76,17 @@ u64 runs_opened(const Tips& executed, const Tips& tips) {
                                [&](const Tip& tip) { return tip_in(executed, tip.lane).run < tip.run; });
 }
 
-// The range that takes the batch's results, which begin at leaf `first`.
-ResultRange& range_for(const Batch& batch, std::vector<LaneResults>& lanes, u32 first) {
+// The last range takes the batch's results from here on.
+void extend_ranges(const Batch& batch, std::vector<LaneResults>& lanes) {
+  const u32 first = lanes.empty() ? 0 : lanes.back().range.first + lanes.back().range.count;
   if (lanes.empty() || lanes.back().lane != batch.lane ||
       lanes.back().range.results.size() >= limits::result_range_bytes) {
     lanes.push_back({batch.lane, {.epoch = batch.epoch, .first = first}});
+    lanes.back().range.results.reserve(batch.size() * usual_result_bytes);
   }
   ResultRange& range = lanes.back().range;
   range.last_batch = batch.id();
   range.count += static_cast<u32>(batch.size());
-  return range;
 }
 
 template <class Kind, class Action>
@@ -199,6 +204,11 @@ std::optional<std::vector<SharedBatch>> gather(const Cluster& cluster, const Cha
 }
 
 Execution StateMachine::execute(const Block& block, const std::vector<SharedBatch>& batches) {
+  SideWork unhelped;
+  return execute(block, batches, unhelped);
+}
+
+Execution StateMachine::execute(const Block& block, const std::vector<SharedBatch>& batches, SideWork& side) {
   BlockHeader& header = chain_.header;
   header.parent = digest_of(header);
   header.height = block.height;
@@ -221,7 +231,10 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
       (ledger_.state().counters().journal_size - ledger_.journal().size()) / entries_per_count;
   MerkleTree tree;
   tree.reserve(requests);
-  for (const SharedBatch& batch : batches) execute(*batch, execution, tree);
+  for (const SharedBatch& batch : batches) execute(*batch, execution, tree, side);
+  side.finish();
+  unhashed_.append_to(tree);
+  unhashed_.clear();
   if (!clearing.is_runnable()) return {.needs_later_release = true};
   ledger_.append_written();
   header.time = clearing.time();
@@ -260,51 +273,81 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   return execution;
 }
 
-void StateMachine::execute(const Batch& batch, Execution& execution, MerkleTree& tree) {
+void StateMachine::execute(const Batch& batch, Execution& execution, MerkleTree& tree, SideWork& side) {
   if (batch.size() == 0) return;
-  ResultRange& range = range_for(batch, execution.lanes, static_cast<u32>(tree.size()));
-  // Each request is decoded two turns early, so that its rows come from memory while those before it run.
-  const auto slot = [&](std::size_t index) -> Decoded& { return decoded_[index % decoded_.size()]; };
-  const auto decode_at = [&](std::size_t index) {
-    if (index >= batch.size()) return;
-    Decoded& decoded = slot(index);
-    batch.read(index, decoded.request);
-    const auto* from_gateway = std::get_if<GatewayRequest>(&decoded.request);
-    decoded.has_body = from_gateway != nullptr && read_body(from_gateway->command, decoded.body);
-    prefetch(decoded, Prefetch::addresses);
-  };
-  decode_at(0);
-  decode_at(1);
-  const u64& entries = ledger_.state().counters().journal_size;
-  for (std::size_t index = 0; index < batch.size() && ledger_.clearing().is_runnable(); ++index) {
-    decode_at(index + 2);
-    if (index + 1 < batch.size()) prefetch(slot(index + 1), Prefetch::rows);
-    const Request& request = slot(index).request;
-    const u64 entries_before = entries;
-    execute(slot(index), batch.request_digest(index));
-    const std::size_t offset = range.results.size();
-    append_encoded(range.results, result_);
-    tree.append(digest_of_encoding(Result::domain, ByteView(range.results).subspan(offset)));
-    if (entries > entries_before && slot(index).has_body) {
-      LaneResults& own = execution.lanes.back();
-      ++own.paid_requests;
-      own.paid_operations +=
-          static_cast<u32>(std::min<u64>(entries - entries_before, operation_count(request)));
+  extend_ranges(batch, execution.lanes);
+  for (std::size_t index = 0; index < batch.size();) {
+    for (const Decoded& decoded : std::span(decoded_).first(prepare(batch, index))) {
+      if (!ledger_.clearing().is_runnable()) return;
+      execute(decoded, batch.request_digest(index++), execution);
     }
-    if (const auto gateway = gateway_named_by(request)) {
-      execution.gateways_named.push_back(*gateway);
-      if (std::holds_alternative<StopRequest>(request) && entries > entries_before + 1) {
-        std::ranges::copy(ledger_.state().holders_of(ledger_.state().books()[*gateway].key), std::back_inserter(execution.gateways_named));
-      }
-    }
-    execution.operations += 1 + std::max((entries - entries_before) / entries_per_count,
-                                         operation_count(request) / idle_operations_per_count);
+    if (ledger_.clearing().entries().size() + unhashed_.encodings.size() >= bytes_hashed_at_once)
+      put_hashing_aside(tree, side);
   }
 }
 
-void StateMachine::prefetch(const Decoded& decoded, Prefetch stage) const {
-  if (!decoded.has_body) return;
-  keelhold::prefetch(ledger_.state(), std::get<GatewayRequest>(decoded.request).command, decoded.body, stage);
+void StateMachine::put_hashing_aside(MerkleTree& tree, SideWork& side) {
+  Bytes spare;
+  spare.reserve(bytes_hashed_at_once);
+  side.post([&journal = ledger_.journal(), &tree, entries = ledger_.clearing().take_entries(std::move(spare)),
+             results = unhashed_] {
+    journal.append(entries);
+    results.append_to(tree);
+  });
+  unhashed_.clear();
+}
+
+void StateMachine::UnhashedResults::clear() {
+  encodings.clear();
+  ends.clear();
+}
+
+void StateMachine::UnhashedResults::append_to(MerkleTree& tree) const {
+  for (std::size_t start = 0; const std::size_t end : ends) {
+    tree.append(digest_of_encoding(Result::domain, ByteView(encodings).subspan(start, end - start)));
+    start = end;
+  }
+}
+
+std::size_t StateMachine::prepare(const Batch& batch, std::size_t first) {
+  std::size_t count = 0;
+  for (std::size_t operations = 0; operations < decoded_.size() && first + count < batch.size(); ++count) {
+    Decoded& decoded = decoded_[count];
+    // Each call keeps the room of the longest that it has been, which a gateway could make gigabytes in all.
+    if (decoded.body.calls.size() > 1) decoded.body.calls.resize(1);
+    batch.read(first + count, decoded.request);
+    const auto* from_gateway = std::get_if<GatewayRequest>(&decoded.request);
+    decoded.has_body = from_gateway != nullptr && read_body(from_gateway->command, decoded.body);
+    if (decoded.has_body) wanted_.add(ledger_.state(), from_gateway->command, decoded.body);
+    operations += decoded.has_body ? from_gateway->command.operations : 1;
+  }
+  wanted_.fetch(ledger_.state(), ledger_.clearing().kept_calls());
+  return count;
+}
+
+void StateMachine::execute(const Decoded& decoded, const Digest& digest, Execution& execution) {
+  const u64& entries = ledger_.state().counters().journal_size;
+  const u64 entries_before = entries;
+  const Request& request = decoded.request;
+  execute(decoded, digest);
+  LaneResults& own = execution.lanes.back();
+  Bytes& results = own.range.results;
+  const auto start = std::ssize(results);
+  append_encoded(results, result_);
+  unhashed_.encodings.insert(unhashed_.encodings.end(), results.begin() + start, results.end());
+  unhashed_.ends.push_back(unhashed_.encodings.size());
+  if (entries > entries_before && decoded.has_body) {
+    ++own.paid_requests;
+    own.paid_operations += static_cast<u32>(std::min<u64>(entries - entries_before, operation_count(request)));
+  }
+  if (const auto gateway = gateway_named_by(request)) {
+    execution.gateways_named.push_back(*gateway);
+    if (std::holds_alternative<StopRequest>(request) && entries > entries_before + 1) {
+      std::ranges::copy(ledger_.state().holders_of(ledger_.state().books()[*gateway].key), std::back_inserter(execution.gateways_named));
+    }
+  }
+  execution.operations += 1 + std::max((entries - entries_before) / entries_per_count,
+                                       operation_count(request) / idle_operations_per_count);
 }
 
 void StateMachine::execute(const Decoded& decoded, const Digest& digest) {

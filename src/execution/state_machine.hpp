@@ -4,6 +4,7 @@
 #include "consensus/context.hpp"
 #include "consensus/cut.hpp"
 #include "execution/handover_pace.hpp"
+#include "execution/side_work.hpp"
 #include "ledger/ledger.hpp"
 #include "ledger/prefetch.hpp"
 #include "protocol/door_link_messages.hpp"
@@ -76,6 +77,8 @@ class StateMachine {
     return keelhold::gather(*cluster_, chain_, block, find);
   }
   Execution execute(const Block& block, const std::vector<SharedBatch>& batches);
+  // The same, with the hashing of entries and results as side work, which is finished when this returns.
+  Execution execute(const Block& block, const std::vector<SharedBatch>& batches, SideWork& side);
 
   Snapshot snapshot();
 
@@ -95,11 +98,25 @@ class StateMachine {
     bool has_body = false;  // it is a gateway's, and well formed
   };
 
+  // Encoded, and not yet in the block's tree.
+  struct UnhashedResults {
+    Bytes encodings;
+    std::vector<std::size_t> ends;
+
+    void append_to(MerkleTree& tree) const;
+    void clear();
+  };
+
   StateMachine(const Cluster& cluster, Chain chain, Ledger ledger)
       : cluster_(&cluster), chain_(std::move(chain)), ledger_(std::move(ledger)) {}
 
-  void execute(const Batch& batch, Execution& execution, MerkleTree& tree);
-  void prefetch(const Decoded& decoded, Prefetch stage) const;
+  void execute(const Batch& batch, Execution& execution, MerkleTree& tree, SideWork& side);
+  // `tree` and the journal are the side work's until that is finished.
+  void put_hashing_aside(MerkleTree& tree, SideWork& side);
+  // Decodes some requests from `first` on into `decoded_`, fetches their rows, and says how many.
+  std::size_t prepare(const Batch& batch, std::size_t first);
+  // Appends its result to those of the last lane.
+  void execute(const Decoded& decoded, const Digest& digest, Execution& execution);
   // Into `result_`.
   void execute(const Decoded& decoded, const Digest& digest);
   Disposition hand_over(const HandoverOrder& order);
@@ -113,7 +130,9 @@ class StateMachine {
   Chain chain_;
   Ledger ledger_;
   Time block_time_;  // while a block executes: what the seats' clocks agreed on for it
-  std::array<Decoded, 3> decoded_;
+  std::vector<Decoded> decoded_ = std::vector<Decoded>(WantedRows::operations_at_once);
+  WantedRows wanted_;
+  UnhashedResults unhashed_;
   Result result_;
 };
 

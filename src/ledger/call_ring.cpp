@@ -25,15 +25,14 @@ std::optional<u64> CallRing::slot_of(BookId book, const KeyDigest& key) const {
   });
 }
 
-std::optional<BookId> CallRing::prefetch_drop() const {
-  // Far enough ahead for memory to answer.
-  constexpr u64 distance = 4;
-  if (size() < capacity() || capacity() == 0) return std::nullopt;
-  const u64 slot = next_slot() + distance;
-  rows_.prefetch(slot + distance);
-  if (slot >= size()) return std::nullopt;
-  index_.prefetch(hashes_[slot]);
-  return rows_[slot].book;
+void CallRing::prefetch_drops(u64 pushes, std::vector<BookId>& books) const {
+  if (capacity() == 0) return;
+  const u64 first = next_slot();
+  for (u64 slot = first; slot < std::min(first + pushes, size()); ++slot) {
+    index_.prefetch(hashes_[slot]);
+    books.push_back(rows_[slot].book);
+    rows_.prefetch(slot + pushes);
+  }
 }
 
 std::optional<CallRow> CallRing::push(const CallRow& row) {

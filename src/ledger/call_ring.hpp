@@ -27,16 +27,16 @@ class CallRing {
   u64 next_slot() const { return calls_ % capacity(); }
 
   std::optional<u64> slot_of(BookId book, const KeyDigest& key) const;
-  void prefetch(BookId book, const KeyDigest& key) const { index_.prefetch(hash_of(book, key)); }
-  // Starts to fetch what a push will soon drop, and says whose book that will change.
-  std::optional<BookId> prefetch_drop() const;
+  u32 hash_of(BookId book, const KeyDigest& key) const;
+  void prefetch(u32 hash) const { index_.prefetch(hash); }
+  // Starts to fetch what so many pushes will drop, and adds the books that this will change.
+  void prefetch_drops(u64 pushes, std::vector<BookId>& books) const;
   // Returns the row that this one pushes out.
   std::optional<CallRow> push(const CallRow& row);
 
   void share_into(Snapshot& snapshot) { rows_.share_into(snapshot); }
 
  private:
-  u32 hash_of(BookId book, const KeyDigest& key) const;
   void index(u64 slot, const CallRow& row);
 
   u64 capacity_ = 0;

@@ -24,7 +24,7 @@ class ClearingLedger {
   Time time() const { return writer_.time(); }
 
   // `body` is what read_body() made of it, or null if that failed, and `digest` is its digest_of(). Reuses
-  // the memory of `result`. To be quick, first do as prefetch.hpp says.
+  // the memory of `result`. To be quick, first fetch its WantedRows.
   void execute(const GatewayCommand& command, const CommandBody* body, const Digest& digest,
                GatewayResult& result);
   OperatorResult execute(const NumberedCommand& command);
@@ -42,6 +42,7 @@ class ClearingLedger {
   void skip_lost_ids(Time date);
 
   // See EntryWriter.
+  ByteView entries() const { return writer_.entries(); }
   Bytes take_entries(Bytes spare = {}) { return writer_.take_entries(std::move(spare)); }
 
   // Between blocks. See LedgerState.

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "ledger/judge.hpp"
-#include "ledger/prefetch.hpp"
 
 namespace keelhold {
 namespace {
@@ -65,7 +64,6 @@ void EntryWriter::write_call(GatewayId signer, const Call& call, CallResult& res
 
   undo_.clear();
   for (u16 index = 0; index < count; ++index) {
-    prefetch_beyond(state_, call, index);
     Entry entry = described(index);
     judge(state_, book.member, call.operations[index], entry);
     if (call.atomic && entry.verdict != Verdict::ok) return decline_all(index, entry.verdict);

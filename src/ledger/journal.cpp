@@ -75,7 +75,6 @@ void Journal::append(ByteView entries) {
     tail_tree_.append(entry_leaf(entry));
     if (tail_tree_.size() == segment_entries_) seal();
   }
-  fill_pages();
 }
 
 Digest Journal::root() const {
@@ -102,6 +101,7 @@ ByteView Journal::entry(Position position) const {
 
 void Journal::share_into(Snapshot& snapshot) {
   roots_.share_into(snapshot);
+  fill_pages();
   snapshot.insert(snapshot.end(), full_pages_.begin(), full_pages_.end());
   const ByteView rest = tail_entries().subspan(full_pages_.size() * tail_page_bytes);
   if (!rest.empty()) snapshot.push_back(std::make_shared<const Bytes>(rest.begin(), rest.end()));

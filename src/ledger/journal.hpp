@@ -72,7 +72,7 @@ class Journal {
   u64 segment_entries_;
   OpenPages pages_;
   PagedTable<Digest> roots_;  // of those, for snapshots
-  // The tail is held twice, in pages and in one piece, so that neither a snapshot nor sealing copies it.
+  // Copies of the tail, as far as a snapshot has needed them. Under load most tails meet none.
   std::vector<SharedBytes> full_pages_;
   Bytes tail_entries_;
   std::vector<u32> offsets_;  // where each entry of the tail starts, and where the last ends

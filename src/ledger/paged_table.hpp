@@ -11,6 +11,15 @@ namespace keelhold {
 // The pages of a snapshot that have not been restored yet.
 using UnreadPages = std::span<const SharedBytes>;
 
+[[gnu::always_inline]] inline void prefetch_bytes(const void* start, std::size_t size) {
+  constexpr std::size_t cache_line = 64;
+  const auto* bytes = static_cast<const u8*>(start);
+  for (std::size_t offset = 0; offset + 1 < size; offset += cache_line) __builtin_prefetch(bytes + offset);
+  __builtin_prefetch(bytes + size - 1);
+  // GCC would otherwise find that the caller has no effect, and remove its calls.
+  __asm__ volatile("");
+}
+
 // An array of rows, kept in their canonical encoding in pages, so that a snapshot of it is a list of
 // pointers. Every Row encodes to exactly `row_bytes`.
 //
@@ -64,19 +73,14 @@ class PagedTable {
 
   // In a large table, even finding a row misses the cache. Call this some time before prefetch().
   void prefetch_address(u64 index) const {
-    if (index >= size_) return;
-    __builtin_prefetch(&pages_[index / rows_per_page]);
-    __asm__ volatile("");
+    if (index < size_) prefetch_bytes(&pages_[index / rows_per_page], sizeof(Page));
   }
 
   void prefetch(u64 index) const {
     if (index >= size_) return;
     const Page& page = pages_[index / rows_per_page];
-    __builtin_prefetch(page.start + offset_of(index));
-    __builtin_prefetch(page.start + offset_of(index) + row_bytes - 1);
+    prefetch_bytes(page.start + offset_of(index), row_bytes);
     if (page.changes) __builtin_prefetch(page.changes.get());
-    // GCC would otherwise find that this function has no effect, and remove its calls.
-    __asm__ volatile("");
   }
 
   void set(u64 index, const Row& row) {
@@ -109,6 +113,7 @@ class PagedTable {
       snapshot.push_back(page.bytes);
     }
     shared_pages_ = full_pages;
+    swept_ = 0;
     if (full_pages == pages_.size()) return;
     const u8* rest = pages_.back().start;
     snapshot.push_back(std::make_shared<const Bytes>(rest, rest + offset_of(size_)));
@@ -151,12 +156,13 @@ class PagedTable {
     return page.start + offset;
   }
 
-  // Each write looks at one page, so the next snapshot finds next to no changes left.
+  // Each write looks at one page, so the next snapshot finds next to no changes left. A checkpoint's writer
+  // lets go of its pages in order, so waiting at the first that it still has misses no cache.
   [[gnu::noinline]] void sweep() {
-    if (++swept_ >= pages_.size()) swept_ = 0;
     Page& page = pages_[swept_];
-    if (page.is_shared && page.bytes.use_count() == 1) make_own(page);
-    if (swept_ + 1 < pages_.size()) __builtin_prefetch(pages_[swept_ + 1].bytes.get());
+    if (page.is_shared && page.bytes.use_count() > 1) return;
+    make_own(page);
+    ++swept_;
   }
 
   void make_own(Page& page) {
@@ -173,7 +179,7 @@ class PagedTable {
 
   std::vector<Page> pages_;
   std::size_t shared_pages_ = 0;
-  std::size_t swept_ = 0;
+  std::size_t swept_ = 0;  // no earlier page is shared
   u64 size_ = 0;
 };
 

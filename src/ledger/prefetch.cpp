@@ -3,69 +3,61 @@
 #include "base/overloaded.hpp"
 
 namespace keelhold {
-namespace {
 
-// Within a call, rows are fetched this many operations ahead, and addresses twice as many.
-constexpr std::size_t distance = 4;
-
-template <class Table>
-void prefetch_row(const Table& table, u64 index, Prefetch stage) {
-  stage == Prefetch::rows ? table.prefetch(index) : table.prefetch_address(index);
-}
-
-void prefetch_operation(const LedgerState& state, const Call& call, std::size_t index, Prefetch stage) {
-  if (index >= call.operations.size()) return;
-  const auto accounts = [&](const auto& payment) {
-    prefetch_row(state.accounts(), payment.debit, stage);
-    prefetch_row(state.accounts(), payment.credit, stage);
-  };
-  const auto hold = [&](Position position) {
-    if (stage == Prefetch::rows) state.holds().prefetch(position);
-  };
-  std::visit(Overloaded{
-                 [&](const MakeTransfer& kind) { accounts(kind); },
-                 [&](const PlaceHold& kind) { accounts(kind.transfer); },
-                 [&](const CaptureHold& kind) { hold(kind.hold); },
-                 [&](const VoidHold& kind) { hold(kind.hold); },
-                 [&](const ReturnPayment& kind) { accounts(kind); },
-                 [](const OpenOwnAccounts& /*kind*/) {},
-                 [&](const SetAccountState& kind) { prefetch_row(state.accounts(), kind.account, stage); },
-                 [](const CancelKey& /*kind*/) {},
-                 [&](const MakePayment& kind) { prefetch_row(state.accounts(), kind.debit, stage); },
-                 [&](const AcceptOffer& kind) {
-                   hold(kind.offer);
-                   prefetch_row(state.accounts(), kind.credit, stage);
-                 },
-                 [&](const RejectOffer& kind) { hold(kind.offer); },
-             },
-             call.operations[index]);
-}
-
-void prefetch_call(const LedgerState& state, const CommandBody& body, std::size_t index, Prefetch stage) {
-  if (index >= body.calls.size()) return;
-  const Call& call = body.calls[index];
-  if (stage == Prefetch::rows) state.ring().prefetch(call.book, call.key);
-  for (std::size_t first = 0; first < std::min(distance, call.operations.size()); ++first) {
-    prefetch_operation(state, call, first, stage);
+void WantedRows::add(const LedgerState& state, const GatewayCommand& command, const CommandBody& body) {
+  books_.push_back(command.gateway);
+  for (const Call& call : body.calls) {
+    if (call.book != command.gateway) books_.push_back(call.book);
+    calls_.push_back(state.ring().hash_of(call.book, call.key));
+    for (const CallOperation& operation : call.operations) add(operation);
+  }
+  for (const LedgerRead& read : body.reads) {
+    if (const auto* balance = std::get_if<ReadBalance>(&read)) accounts_.push_back(balance->account);
   }
 }
 
-}  // namespace
-
-void prefetch(const LedgerState& state, const GatewayCommand& command, const CommandBody& body,
-              Prefetch stage) {
-  prefetch_row(state.books(), command.gateway, stage);
-  prefetch_call(state, body, 0, stage);
+void WantedRows::add(const CallOperation& operation) {
+  const auto parties = [&](const auto& payment) {
+    accounts_.push_back(payment.debit);
+    accounts_.push_back(payment.credit);
+  };
+  std::visit(Overloaded{
+                 [&](const MakeTransfer& kind) { parties(kind); },
+                 [&](const PlaceHold& kind) { parties(kind.transfer); },
+                 [&](const CaptureHold& kind) { holds_.push_back(kind.hold); },
+                 [&](const VoidHold& kind) { holds_.push_back(kind.hold); },
+                 [&](const ReturnPayment& kind) { parties(kind); },
+                 [](const OpenOwnAccounts& /*kind*/) {},
+                 [&](const SetAccountState& kind) { accounts_.push_back(kind.account); },
+                 [](const CancelKey& /*kind*/) {},
+                 [&](const MakePayment& kind) { accounts_.push_back(kind.debit); },
+                 [&](const AcceptOffer& kind) {
+                   holds_.push_back(kind.offer);
+                   accounts_.push_back(kind.credit);
+                 },
+                 [&](const RejectOffer& kind) { holds_.push_back(kind.offer); },
+             },
+             operation);
 }
 
-void prefetch_beyond(const LedgerState& state, const CommandBody& body, std::size_t index) {
-  prefetch_call(state, body, index + 2, Prefetch::addresses);
-  prefetch_call(state, body, index + 1, Prefetch::rows);
-}
-
-void prefetch_beyond(const LedgerState& state, const Call& call, std::size_t index) {
-  prefetch_operation(state, call, index + 2 * distance, Prefetch::addresses);
-  prefetch_operation(state, call, index + distance, Prefetch::rows);
+void WantedRows::fetch(const LedgerState& state, const KeptCalls& kept) {
+  const AccountTable& accounts = state.accounts();
+  for (const AccountId account : accounts_) accounts.prefetch_address(account);
+  for (const u32 hash : calls_) state.ring().prefetch(hash);
+  state.ring().prefetch_drops(calls_.size(), books_);
+  for (const BookId book : books_) {
+    state.books().prefetch(book);
+    kept.prefetch(book);
+  }
+  for (const AccountId account : accounts_) accounts.prefetch(account);
+  for (const Position hold : holds_) state.holds().prefetch(hold);
+  for (const AccountId account : accounts_) {
+    if (accounts.has(account)) prefetch_bytes(&state.owner_of(account), sizeof(MemberRow));
+  }
+  accounts_.clear();
+  books_.clear();
+  holds_.clear();
+  calls_.clear();
 }
 
 }  // namespace keelhold

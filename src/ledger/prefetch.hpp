@@ -1,21 +1,32 @@
 #pragma once
 
-// Execution waits for memory far longer than it computes. These start the fetching early, and change nothing.
-
-#include "ledger/ledger_state.hpp"
+#include "ledger/kept_calls.hpp"
 #include "protocol/gateway_command.hpp"
 
 namespace keelhold {
 
-// A row is found through its page's address, so it takes two steps to fetch.
-enum class Prefetch : u8 { addresses, rows };
+// The rows that the next few commands will need. Fetching them changes nothing.
+//
+// In a large state each row misses the cache, and so does the translation of its address. The processor
+// overlaps such misses only if they are a few instructions apart. So they are gathered first, and then
+// fetched in short loops. See journal/a-cheap-executor.md.
+class WantedRows {
+ public:
+  // Enough to overlap, and few enough to stay in the nearest cache until they are used.
+  static constexpr std::size_t operations_at_once = 32;
 
-// For the start of a command: its `addresses` two commands before it executes, and its `rows` one before.
-void prefetch(const LedgerState& state, const GatewayCommand& command, const CommandBody& body,
-              Prefetch stage);
+  // Both are untrusted.
+  void add(const LedgerState& state, const GatewayCommand& command, const CommandBody& body);
+  // Leaves this empty.
+  void fetch(const LedgerState& state, const KeptCalls& kept);
 
-// For what follows, as the call or the operation at `index` is about to execute.
-void prefetch_beyond(const LedgerState& state, const CommandBody& body, std::size_t index);
-void prefetch_beyond(const LedgerState& state, const Call& call, std::size_t index);
+ private:
+  void add(const CallOperation& operation);
+
+  std::vector<AccountId> accounts_;
+  std::vector<BookId> books_;
+  std::vector<Position> holds_;
+  std::vector<u32> calls_;  // the hashes of their keys
+};
 
 }  // namespace keelhold

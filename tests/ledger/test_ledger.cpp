@@ -20,9 +20,9 @@ LedgerOutput run_input(ClearingLedger& ledger, const LedgerInput& input) {
                           static thread_local CommandBody body;
                           static thread_local GatewayResult result;
                           const bool is_readable = read_body(command, body);
-                          for (const Prefetch stage : {Prefetch::addresses, Prefetch::rows}) {
-                            if (is_readable) prefetch(ledger.state(), command, body, stage);
-                          }
+                          WantedRows wanted;
+                          if (is_readable) wanted.add(ledger.state(), command, body);
+                          wanted.fetch(ledger.state(), ledger.kept_calls());
                           ledger.execute(command, is_readable ? &body : nullptr, digest_of(command), result);
                           return result;
                         },
