@@ -173,6 +173,7 @@ The developers, reviewers and testers that entries mention were language models.
 
 ## The ledger and its gateways
 - [A change of rights is no new admission](a-change-of-rights-is-no-admission.md)
+- [A cheap executor](a-cheap-executor.md)
 - [What a flooding member may cost](a-flooding-member.md) (superseded)
 - [An unknown id is never dropped](an-unknown-id-is-never-dropped.md) (superseded)
 - [A gateway asks before its timeout](asking-before-the-timeout.md)
