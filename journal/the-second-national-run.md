@@ -34,8 +34,8 @@ Neither profile has a peak, so no single fix halves either. A request waited 186
 
 ### The faults
 - **The burst** ran at the executor's limit, about 170,000 a second. The median request waited 4 s, and the slowest 1% waited 20 s in their own gateways: a busy gateway got one window of rows for each round trip.
-- **The lost site** stopped answers for about 3 s, and again at each of the two handovers that fell into the outage. With five seats left every replica is needed, and the slowest was seconds behind. So blocks stayed undecided, and honest leaders were deposed five times.
-- **A successor is ready when it is within 32 blocks,** and in an overload those are 5 s of work. It voted 0.1 s after most handovers, but 1 to 5 s after four of twelve. While f seats are away or hostile, the cluster waits for it.
+- **The lost site** stopped answers for about 3 s, and again at each of the two handovers that fell into the outage. With five seats left every replica is needed, and the slowest was seconds behind. So blocks stayed undecided, and honest leaders were deposed at least four times.
+- **A successor is ready when it is within 32 blocks,** and in an overload those are 5 s of work. It voted 0.1 s after most handovers, but 1 to 5 s after four of thirteen. While f seats are away or hostile, the cluster waits for it.
 - **After the power cut** replicas took 36 to 46 s to load their checkpoints and replay their logs. The full rate was answered again 53 s after the cut. Six seats then rebuilt at once, as each does after a restart, and the backlog of 6 million cleared slowly.
 - **A rebuild took 30 to 80 s,** and its turn comes every 69 s. So a successor nearly always shared a machine and a tunnel with a voter, which no real seat would do. The long runs give each replica host a machine.
 
