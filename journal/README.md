@@ -211,5 +211,6 @@ The developers, reviewers and testers that entries mention were language models.
 - [Rules for offers, and for a key's rights](rules-for-offers-and-rights.md)
 - [Executing format 2 in replicas, and serving the feed](serving-format-2.md)
 - [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md) (superseded)
+- [What the clients add to one transfer](the-clients-speed.md)
 - [The member's index: records that a reader can miss](the-members-index.md)
 - [When a gateway holds calls back](when-a-gateway-holds-calls-back.md)

@@ -5,6 +5,7 @@ import { randomUUID } from "node:crypto";
 import { type Fields, isAbout, isAboutPayment } from "./echoes.js";
 import { checkOptions } from "./options.js";
 import { PastReads } from "./past.js";
+import { type Request, send } from "./send.js";
 import type {
   AccountState, Answer, AnswerOutcome, Balance, BatchOutcome, CaptureOutcome, Event, EventPage, Health, Hold, HoldOutcome, Id, Listing,
   Member, OpeningOutcome, Outcome, Payment, Return, ReturnOutcome, Rights, RoutedOutcome, RoutedPayment, SettlementWindow, StatementLine,
@@ -85,6 +86,7 @@ export class Gateway extends PastReads {
     if (this.urls.length === 0) throw new TypeError("Give the URL of at least one gateway.");
     if (!((options.attemptMs ?? ATTEMPT_MS) > 0)) throw new TypeError("attemptMs must be a positive number of milliseconds.");
     if (options.token === "") throw new TypeError("The token is empty: give one, or leave it out.");
+    if (!/^[ -~]*$/.test(options.token?.trim() ?? "")) throw new TypeError("The token has a line's end, or is not ASCII: give only its word.");
     if (Number.isNaN(options.patienceMs)) throw new TypeError("patienceMs must be a number of milliseconds.");
   }
 
@@ -279,7 +281,7 @@ export class Gateway extends PastReads {
     path: string, fits: Fits, method: string, fields: Record<string, string>, body?: string, wait = 0, lasts = 0,
   ): Promise<Attempts> {
     const { token, patienceMs = 60_000, attemptMs = ATTEMPT_MS } = this.options;
-    const headers = new Headers(token === undefined ? fields : { ...fields, Authorization: `Bearer ${token}` });
+    const headers = token === undefined ? fields : { ...fields, Authorization: `Bearer ${token.trim()}` };
     const deadline = performance.now() + patienceMs + 1000 * (wait + lasts);
     const result: Attempts = { attempts: 0, trouble: "" };
     for (let pauseMs = FIRST_PAUSE_MS, turn = this.current; ; this.current = turn = (turn + 1) % this.urls.length) {
@@ -340,26 +342,24 @@ function gatewayHeader(via: Via = {}): Record<string, string> {
 }
 
 /** Throws a ProblemError only for the gateway's own word. What a proxy says tells nothing about a payment. */
-async function exchange(url: URL, request: RequestInit & { headers: Headers }, timeoutMs: number, fits: Fits): Promise<Reply> {
+async function exchange(url: URL, request: Request, timeoutMs: number, fits: Fits): Promise<Reply> {
   const tag = randomUUID();
-  request.headers.set("Request-Tag", tag);
   const abort = new AbortController();
   const timer = setTimeout(() => abort.abort(), Math.min(Math.max(timeoutMs, 1), LONGEST_TIMER_MS));
-  const [response, text] = await fetch(url, { ...request, signal: abort.signal })
-    .then(async (head) => [head, await head.text()] as const)
-    .finally(() => clearTimeout(timer));
+  const tagged = { ...request, headers: { ...request.headers, "Request-Tag": tag } };
+  const { status, headers, text } = await send(url, tagged, abort.signal).finally(() => clearTimeout(timer));
   // A gateway of release 0.3.2 echoes none. Then only `fits` can tell.
-  if ((response.headers.get("Request-Tag") ?? tag) !== tag) throw new Error("the answer is to another request");
-  const type = response.headers.get("Content-Type")?.split(";")[0]?.trim().toLowerCase();
+  if ((headers["request-tag"] ?? tag) !== tag) throw new Error("the answer is to another request");
+  const type = headers["content-type"]?.split(";")[0]?.trim().toLowerCase();
   if (type === "application/problem+json") {
     const problem = JSON.parse(text);
     if (String(problem.type).startsWith("urn:keelhold:")) throw new ProblemError(problem);
   }
-  if (response.ok) {
+  if (status >= 200 && status < 300) {
     const body = type === "application/json" ? JSON.parse(text, revive) : text;
-    if (fits(body)) return { status: response.status, body };
+    if (fits(body)) return { status, body };
   }
-  throw new Error(`HTTP ${response.status}, and no gateway's answer to this request`);
+  throw new Error(`HTTP ${status}, and no gateway's answer to this request`);
 }
 
 function revive(this: Fields, name: string, value: any) {

@@ -19,6 +19,30 @@ declare module "node:fs" {
   export function readFileSync(path: string): Uint8Array;
 }
 
+declare module "node:http" {
+  interface IncomingMessage extends AsyncIterable<Uint8Array> {
+    statusCode: number;
+    headers: Record<string, string | undefined>;
+  }
+  interface ClientRequest {
+    on(event: "error", listener: (error: Error) => void): ClientRequest;
+    end(body?: string): void;
+  }
+  const http: {
+    Agent: new (options: { keepAlive: boolean; timeout: number }) => object;
+    request(url: URL, options: object, onResponse: (response: IncomingMessage) => void): ClientRequest;
+  };
+  export default http;
+}
+
+declare module "node:https" {
+  export { default } from "node:http";
+}
+
+declare module "node:stream/consumers" {
+  export function text(stream: AsyncIterable<Uint8Array>): Promise<string>;
+}
+
 declare module "node:process" {
   export const argv: string[];
 }

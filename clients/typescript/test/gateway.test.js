@@ -1,7 +1,9 @@
 // What the client makes of a gateway that fails. tests/cluster/test_clients.py runs it against a real one.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
+import http from "node:http";
+import { Readable } from "node:stream";
 import test from "node:test";
 
 import { Gateway, newKey, verifyReceipt } from "keelhold";
@@ -36,28 +38,21 @@ test("a number that JSON would drop is not sent", async () => {
 
 test("patience beyond the longest timer aborts no attempt", async () => {
   // An abort is only noted, since a call with such patience would otherwise never end.
-  const realFetch = globalThis.fetch;
   const aborted = [];
-  globalThis.fetch = async (url, { signal, ...request }) => {
+  const serve = async (_, signal) => {
     await new Promise((resume) => setTimeout(resume, 20));
     aborted.push(signal.aborted);
-    return realFetch(url, request);
+    return verdict;
   };
-  for (const patienceMs of [2 ** 32, Infinity]) await against([settled], pay, patienceMs);
-  globalThis.fetch = realFetch;
+  for (const patienceMs of [2 ** 32, Infinity]) await withNetwork(serve, () => pay(new Gateway("http://bank", { patienceMs })));
   assert.deepEqual(aborted, [false, false]);
   assert.throws(() => new Gateway(undefined, { patienceMs: NaN }), TypeError);
 });
 
 test("the URL may have a path and end in a slash, and one that would be misread is refused", async () => {
-  const realFetch = globalThis.fetch;
-  const asked = [];
-  globalThis.fetch = async (url) => {
-    asked.push(String(url));
-    return new Response('{"account":"7","balance":"0"}', { headers: { "Content-Type": "application/json" } });
-  };
-  for (const url of ["http://bank/pay/", new URL("http://bank")]) await new Gateway(url).balance(7n);
-  globalThis.fetch = realFetch;
+  const asked = await withNetwork(async () => ({ account: "7", balance: "0" }), async () => {
+    for (const url of ["http://bank/pay/", new URL("http://bank")]) await new Gateway(url).balance(7n);
+  });
   assert.deepEqual(asked, ["http://bank/pay/v1/accounts/7/balance", "http://bank/v1/accounts/7/balance"]);
   for (const url of ["", "localhost:8470", "http://bank/?a=1", "http://bank/#a"]) assert.throws(() => new Gateway(url), TypeError);
   assert.throws(() => new Gateway(undefined, { token: "" }), TypeError);
@@ -117,15 +112,24 @@ test("a new key is a UUIDv7 with the present time", () => {
 });
 
 /** Runs `call` with `serve` in the place of the network. Returns the URLs that were asked for. */
-async function withFetch(serve, call) {
-  const [realFetch, asked] = [globalThis.fetch, []];
-  globalThis.fetch = async (url, { signal }) => {
+async function withNetwork(serve, call) {
+  const [realRequest, asked] = [http.request, []];
+  http.request = (url, { signal }, onResponse) => {
     asked.push(String(url));
-    return new Response(JSON.stringify(await serve(url, signal)), { headers: { "Content-Type": "application/json" } });
+    const request = new EventEmitter();
+    const head = { statusCode: 200, headers: { "content-type": "application/json" } };
+    const respond = (body) => onResponse(Object.assign(Readable.from([JSON.stringify(body)]), head));
+    return Object.assign(request, { end: () => (async () => serve(url, signal))().then(respond, (error) => request.emit("error", error)) });
   };
-  await call().finally(() => (globalThis.fetch = realFetch));
+  await call().finally(() => (http.request = realRequest));
   return asked;
 }
+
+test("an answer that stops halfway is given up", async () => {
+  const stall = (response) => response.writeHead(200, { "Content-Type": "application/json", "Content-Length": 99 }).write("{");
+  const [outcome] = await against([stall], pay, 200);
+  assert.equal(outcome.status, "unknown");
+});
 
 test("it goes past a dead and a silent gateway, and stays with the one that answers", async () => {
   const serve = async ({ host }, signal) => {
@@ -134,7 +138,7 @@ test("it goes past a dead and a silent gateway, and stays with the one that answ
     return verdict;
   };
   const gateway = new Gateway(["http://dead", "http://silent", "http://good"], { attemptMs: 50 });
-  const asked = await withFetch(serve, async () => {
+  const asked = await withNetwork(serve, async () => {
     for (const _ of [1, 2]) assert.equal((await pay(gateway)).status, "settled");
   });
   assert.deepEqual(asked.map((url) => new URL(url).host), ["dead", "silent", "good", "good"]);
@@ -149,7 +153,7 @@ test("by default a silent connection to the only gateway is given up, and the re
     await once(signal, "abort");
     throw new Error("no answer");
   };
-  await withFetch(serve, async () => assert.equal((await pay(new Gateway("http://bank"))).status, "settled"))
+  await withNetwork(serve, async () => assert.equal((await pay(new Gateway("http://bank"))).status, "settled"))
     .finally(() => (globalThis.setTimeout = realTimeout));
 });
 
@@ -160,7 +164,7 @@ test("a follower goes on from each cursor, and yields no empty page", async () =
     { events: [{ sequence: "2", net: "-5", paid: { count: "1", sum: "5" } }], next_after: "2-bb" },
   ];
   const events = [];
-  const asked = await withFetch(() => pages.shift(), async () => {
+  const asked = await withNetwork(() => pages.shift(), async () => {
     for await (const page of new Gateway("http://bank").follow()) if (events.push(...page.events) === 2) break;
   });
   assert.deepEqual(events, [{ sequence: 1n, net_debit_cap: null }, { sequence: 2n, net: -5n, paid: { count: 1n, sum: 5n } }]);
@@ -170,12 +174,12 @@ test("a follower goes on from each cursor, and yields no empty page", async () =
 test("a follower waits less once a poll is cut off", async () => {
   const empty = { events: [], next_after: "0" };
   const pages = [{}, empty, empty, { events: [{ sequence: "1" }], next_after: "1-aa" }];
-  const asked = await withFetch(() => pages.shift(), () => new Gateway("http://bank").follow().next());
+  const asked = await withNetwork(() => pages.shift(), () => new Gateway("http://bank").follow().next());
   assert.deepEqual(asked.map((url) => new URL(url).searchParams.get("wait")), ["20", null, "10", "10"]);
 });
 
 test("a verdict is compared with what was sent, in any form, whatever becomes of the caller's object", async () => {
   const order = { ...payment, reference: "4A6F".padEnd(32, "0"), remittance: undefined };
   const serve = () => ((order.amount = 1n), { ...verdict, reference: "Jo" });
-  await withFetch(serve, async () => assert.equal((await new Gateway("http://bank", { patienceMs: 1000 }).transfer("rent", order)).status, "settled"));
+  await withNetwork(serve, async () => assert.equal((await new Gateway("http://bank", { patienceMs: 1000 }).transfer("rent", order)).status, "settled"));
 });

@@ -50,7 +50,7 @@ for (const { rule, scripts, outcome, id, detail, patience_ms, ...one } of cases)
       if (patience_ms) return;
       assert.equal(new Set(seen).size, 1);
       assert.ok(call === "balance" || seen[0].startsWith("6 rent "));
-      assert.ok(seen.length === script.length || (script[0] === "421" && seen.length === 2), "only fetch() repeats one, after a 421");
+      assert.equal(seen.length, script.length);
     });
   }
 }

@@ -1,0 +1,2 @@
+# What the clients add to one transfer
+Topic: The ledger and its gateways
