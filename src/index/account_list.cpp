@@ -114,6 +114,7 @@ OrProblem<JsonObject> answer(const Inquiry& inquiry, const AccountsQuestion& que
   Numbers numbers(inquiry, question);
   KEELHOLD_TRY_READ(numbers.find());
   std::vector<LedgerRead> reads;
+  reads.reserve(numbers.accounts.size());
   for (const AccountId account : numbers.accounts) reads.emplace_back(ReadBalance{account});
   const auto readings = reads.empty() ? Readings() : inquiry.reader.read(reads, inquiry.deadline());
   KEELHOLD_TRY_READ(readings);

@@ -217,7 +217,8 @@ Expected<EventIndex::Blocks> EventIndex::candidates(u64 run, std::span<const Ind
           with_any.set(*one - place->posting);
       }
     }
-    if ((with_all &= with_any).none()) break;
+    with_all &= with_any;
+    if (with_all.none()) break;
   }
   return with_all;
 }

@@ -13,7 +13,7 @@ bool is_damaged_index(const Problem& problem);
 
 // For an error of an EventIndex.
 Problem as_problem(const Error& error);
-inline const Problem& as_problem(const Problem& problem) {
+inline Problem as_problem(Problem problem) {
   return problem;
 }
 

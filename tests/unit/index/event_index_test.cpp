@@ -162,8 +162,7 @@ TEST_F(EventIndexes, FailRatherThanLeaveOutWhatARowHad) {
   for (const char* damage :
        {"DELETE FROM records WHERE number = 2", "DELETE FROM records WHERE number BETWEEN 258 AND 1281",
         "UPDATE records SET record = (SELECT record FROM good WHERE number = 3) WHERE number = 2",
-        "UPDATE records SET record = (SELECT record FROM good WHERE number = records.number - 1) WHERE "
-        "number > 258",
+        "REPLACE INTO records SELECT number + 1, record FROM good WHERE number BETWEEN 258 AND 1280",
         "UPDATE records SET record = x'' WHERE number = 2"}) {
     tamper(damage);
     const auto answer = found(index, {0, feed_events}, terms, newest_first);
