@@ -140,8 +140,8 @@ class Carrier {
   static constexpr std::size_t items_per_round = 64;
   // A longer frame could take milliseconds to decode, so it is not done where other connections would wait.
   static constexpr std::size_t quick_frame_bytes = 64 * kib;
-  // Decoding a batch hashes it twice, at about 3 ns a byte. On the logic's thread, that may take a thirtieth
-  // of the time for each account, which is above a seat's part of the peak. Votes are too short to count.
+  // Decoding a batch hashes it twice, at about 3 ns a byte. On the logic's thread or a prompt one, that may take
+  // a thirtieth of the time for each account, which is above a seat's part of the peak. Votes are too short to count.
   static constexpr std::size_t vote_frame_bytes = 1 * kib;
   static constexpr std::size_t bytes_decoded_in_place_per_microsecond = 10;
   static constexpr Duration decoding_burst = 20ms;
@@ -303,7 +303,7 @@ class Carrier {
   // If so, the account has been charged for it.
   bool may_decode_in_place(const Line& line, std::size_t bytes) {
     if (bytes > quick_frame_bytes) return false;
-    if (thread_ || bytes <= vote_frame_bytes) return true;
+    if ((thread_ && rules_.priority != Priority::prompt) || bytes <= vote_frame_bytes) return true;
     Allowance& allowance = decoding_[line.account].in_place;
     const Time now = loop().now();
     if (!allowance.allows(now)) return false;

@@ -31,6 +31,14 @@ constexpr CarrierRules urgent_rules(ReadingPace pace) {
   return rules;
 }
 
+// A replica's links to doors carry nearly all of its bytes, and most of its packets. No vote waits for those.
+constexpr CarrierRules lane_rules() {
+  CarrierRules rules = urgent_rules(pace_of_doors);
+  rules.has_own_thread = true;
+  rules.priority = Priority::prompt;
+  return rules;
+}
+
 constexpr CarrierRules bulk_rules(ReadingPace pace) {
   CarrierRules rules = peer_rules(pace);
   rules.priority = Priority::lowered;
@@ -101,7 +109,8 @@ struct Mesh::State {
     const auto add_carriers = [&](const CarrierRules& for_links,
                                   const std::optional<CarrierRules>& for_bulk) {
       Carriers& added = carriers.emplace_back();
-      added.links = std::make_unique<PeerCarrier>("mesh-history", loop, for_links, handlers());
+      const char* name = for_links.priority == Priority::prompt ? "mesh-lanes" : "mesh-history";
+      added.links = std::make_unique<PeerCarrier>(name, loop, for_links, handlers());
       if (for_bulk) added.bulk = std::make_unique<PeerCarrier>("mesh-bulk", loop, *for_bulk, bulk.handlers());
     };
     if (own.role == Role::vault) add_carriers(vault_rules(), std::nullopt);
@@ -109,7 +118,7 @@ struct Mesh::State {
     if (own.role != Role::replica) return;
     add_carriers(bulk_rules(pace_of_history), std::nullopt);
     add_carriers(urgent_rules(pace_of_replicas(cluster)), bulk_rules(pace_of_bulk));
-    add_carriers(from_doors(urgent_rules(pace_of_doors)), from_doors(bulk_rules(pace_of_queries)));
+    add_carriers(from_doors(lane_rules()), from_doors(bulk_rules(pace_of_queries)));
   }
 
   PeerCarrier::Handlers handlers() {

@@ -8,8 +8,8 @@ namespace keelhold {
 
 // One process's links to every other that holds a live lease, as far as may_link() allows.
 //
-// Links among replicas and doors are read and written by the logic's own thread. Each has a second
-// connection for bulk data: see BulkLinks.
+// Links to replicas are read and written by the logic's own thread, and a replica's links to doors by another.
+// Each has a second connection for bulk data: see BulkLinks.
 class Mesh final : public PeerLinks {
  public:
   // Listens on the lease's peers address. `loop` and `cluster` outlive the mesh. The last is
