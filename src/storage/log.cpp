@@ -60,7 +60,7 @@ void drop_executed_batches(Log::Votes& votes, const std::map<Epoch, Tips>& execu
   });
 }
 
-Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame, bool ends_start) {
+Expected<> write_frame(Files& files, Log::Handle& handle, const FrameBuilder& frame, bool ends_start) {
   const u64 end = frame.offset() + frame.size();
   const auto write = [&] {
     return end < handle.over.bytes ? handle.file->write(frame.offset(), frame.finish_over_old_bytes())
@@ -255,9 +255,9 @@ void Log::start_file(LogStart start, const std::vector<OrderingRecord>& records)
   writes_.back()->ends_start = true;
 }
 
-Extent Log::add_to_frame(const LogRecord& record) {
+Extent Log::add_to_frame(LogRecord record) {
   if (open_frame_->size() >= full_frame_bytes) close_frame();
-  return open_frame_->add(record);
+  return open_frame_->add(std::move(record));
 }
 
 void Log::add(const OrderingRecord& record) {

@@ -119,7 +119,7 @@ class Log {
   void remember(StoredBlock stored);
   void add(const OrderingRecord& record);
   Extent take_extent_of(const SharedBatch& batch);
-  Extent add_to_frame(const LogRecord& record);
+  Extent add_to_frame(LogRecord record);
   void close_frame();
   void write_next();
   void write_zeros_ahead(u64 end);

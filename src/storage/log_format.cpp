@@ -137,28 +137,36 @@ Expected<LogEnd> scan_frames(SectorReader& file, const std::function<bool(ByteVi
 
 }  // namespace
 
-Extent FrameBuilder::add(const LogRecord& record) {
-  const auto size = static_cast<u32>(encoded_size(record));
-  append_encoded(bytes_, size);
-  const std::size_t start = bytes_.size();
-  bytes_.resize(start + size);
-  encode_at(bytes_.data() + start, record);
-  return {offset_ + start, size};
+Extent FrameBuilder::add(LogRecord record) {
+  const Extent extent{offset_ + size_ + sizeof(u32), static_cast<u32>(encoded_size(record))};
+  records_.emplace_back(extent.size, std::move(record));
+  size_ += sizeof(u32) + extent.size;
+  return extent;
 }
 
-ByteView FrameBuilder::finish() {
-  const ByteView records = ByteView(bytes_).subspan(FrameHeader::encoded_bytes);
-  encode_at(bytes_.data(), FrameHeader{salt_, offset_, static_cast<u32>(records.size())});
-  encode_at(bytes_.data() + checked_header_bytes, checksum_of(bytes_, records));
-  return bytes_;
+Bytes FrameBuilder::encode_padded_to(std::size_t size) const {
+  Bytes bytes(size);
+  u8* next = bytes.data() + FrameHeader::encoded_bytes;
+  for (const auto& [length, record] : records_) {
+    encode_at(next, length);
+    encode_at(next + sizeof(u32), record);
+    next += sizeof(u32) + length;
+  }
+  const ByteView records = ByteView(bytes).first(size_).subspan(FrameHeader::encoded_bytes);
+  encode_at(bytes.data(), FrameHeader{salt_, offset_, static_cast<u32>(records.size())});
+  encode_at(bytes.data() + checked_header_bytes, checksum_of(bytes, records));
+  return bytes;
 }
 
-Bytes FrameBuilder::finish_over_old_bytes() {
-  const ByteView frame = finish();
-  const Bytes mark = end_mark(salt_, offset_ + size());
-  const u64 end = offset_ + size() + mark.size();
-  Bytes bytes((end + page_bytes - 1) / page_bytes * page_bytes - offset_);
-  std::ranges::copy(mark, std::ranges::copy(frame, bytes.begin()).out);
+Bytes FrameBuilder::finish() const {
+  return encode_padded_to(size_);
+}
+
+Bytes FrameBuilder::finish_over_old_bytes() const {
+  const Bytes mark = end_mark(salt_, offset_ + size_);
+  const u64 end = offset_ + size_ + mark.size();
+  Bytes bytes = encode_padded_to((end + page_bytes - 1) / page_bytes * page_bytes - offset_);
+  std::ranges::copy(mark, bytes.data() + size_);
   return bytes;
 }
 

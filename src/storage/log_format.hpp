@@ -65,26 +65,30 @@ struct LoggedBlock {
 
 using LogRecord = std::variant<LogStart, OrderingRecord, LoggedBlock, FetchedBatch>;
 
+// Adding a batch copies none of it. The records are encoded by whoever finishes the frame.
 class FrameBuilder {
  public:
-  FrameBuilder(u64 salt, u64 offset) : salt_(salt), offset_(offset), bytes_(FrameHeader::encoded_bytes) {}
+  FrameBuilder(u64 salt, u64 offset) : salt_(salt), offset_(offset) {}
 
-  Extent add(const LogRecord& record);
+  Extent add(LogRecord record);
 
   u64 offset() const { return offset_; }
-  std::size_t size() const { return bytes_.size(); }
-  bool has_records() const { return bytes_.size() > FrameHeader::encoded_bytes; }
+  std::size_t size() const { return size_; }
+  bool has_records() const { return !records_.empty(); }
   FrameBuilder next() const { return {salt_, offset_ + size()}; }
 
-  // Computes the checksum.
-  ByteView finish();
+  // Its bytes, with the checksum.
+  Bytes finish() const;
   // The same, with an end mark, and zeros to the end of a page so that the old page need not be read.
-  Bytes finish_over_old_bytes();
+  Bytes finish_over_old_bytes() const;
 
  private:
+  Bytes encode_padded_to(std::size_t size) const;
+
   u64 salt_;
   u64 offset_;
-  Bytes bytes_;
+  std::size_t size_ = FrameHeader::encoded_bytes;
+  std::vector<std::pair<u32, LogRecord>> records_;  // each with its encoded size
 };
 
 enum class LogEnd : u8 {

@@ -148,7 +148,7 @@ class Salvages : public Scenario {
     FrameBuilder frame(1, 0);
     frame.add(LogStart{stage().cluster().id(), seat});
     for (const LogRecord& record : records) frame.add(record);
-    const ByteView bytes = frame.finish();
+    const Bytes bytes = frame.finish();
     disk.put(numbered_name(log_prefix, 1000), {bytes.begin(), bytes.end()});
   }
 

@@ -46,7 +46,7 @@ void forge_log(Stage& stage, Forger& forger, const FalseState& state, MemoryFile
     const auto size = static_cast<u32>(state.batch->bytes());
     frame.add(LoggedBlock{state.block, {{record.offset + record.size - size, size}}});
   }
-  const ByteView bytes = frame.finish();
+  const Bytes bytes = frame.finish();
   disk.put(numbered_name(log_prefix, *newest + 1), Bytes(bytes.begin(), bytes.end()));
   stage.count("logs forged");
 }

@@ -96,7 +96,7 @@ TEST(OneReplicaOnAWrongDisk, NeverVotes) {
   const auto with_log_of_another_cluster = [](LoneReplica& lone) {
     FrameBuilder frame(1, 0);
     frame.add(LogStart{Digest{1}, LoneReplica::own_seat, lone.incarnation});
-    const ByteView bytes = frame.finish();
+    const Bytes bytes = frame.finish();
     lone.files.put(lone.files.names().back(), Bytes(bytes.begin(), bytes.end()));
     lone.resume();
   };
@@ -116,7 +116,7 @@ TEST(OneReplicaOnAWrongDisk, NeverVotes) {
       FrameBuilder frame(1, 0);
       frame.add(LogStart{lone.cluster.id(), is_other_seats ? Seat{6} : LoneReplica::own_seat,
                          lone.incarnation + (is_other_seats ? 0 : 1)});
-      const ByteView bytes = frame.finish();
+      const Bytes bytes = frame.finish();
       lone.files.put(lone.files.names().back(), Bytes(bytes.begin(), bytes.end()));
       lone.resume();
     };
