@@ -9,12 +9,18 @@ constexpr Duration least_check_patience = 4ms;
 constexpr Duration excused_for = 2s;
 constexpr std::size_t requests_per_check = 8;
 constexpr int checks_per_seat = 4;
+constexpr std::size_t requests_read_ahead = 4;
 
 std::vector<u32> find_untagged(const Batch& batch, const TagKeys& keys) {
   std::vector<u32> untagged;
-  Request request;
+  std::array<Request, requests_read_ahead> ahead;
+  u32 read = 0;
   for (u32 index = 0; index < batch.size(); ++index) {
-    batch.read(index, request);
+    for (; read < batch.size() && read < index + ahead.size(); ++read) {
+      batch.read(read, ahead[read % ahead.size()]);
+      keys.prefetch_key_for(ahead[read % ahead.size()]);
+    }
+    const Request& request = ahead[index % ahead.size()];
     if (!keys.authenticates(request, batch.request_digest(index))) untagged.push_back(index);
   }
   return untagged;

@@ -12,6 +12,11 @@ constexpr Duration slot_base = 1ms;
 constexpr Duration slot_per_fault = 1ms;
 // Of the last 16. A door that is descheduled for a few slots stays steady.
 constexpr int min_steady_slots = 12;
+// Seats are far apart from a delay of this many short slots. A transfer then takes at least twice as many,
+// so slots of four or eight add little to it. See journal/cheap-ordering-between-sites.md.
+constexpr int short_slots_in_far_delay = 4;
+// Well under the beat, on which a lane or a block that has not moved is taken to be stuck.
+constexpr Duration max_length = 32ms;
 
 Duration short_slot(const Cluster& cluster) {
   return slot_base + slot_per_fault * static_cast<int>(cluster.f());
@@ -20,7 +25,31 @@ Duration short_slot(const Cluster& cluster) {
 }  // namespace
 
 ClockSlots::ClockSlots(const Cluster& cluster, Duration delay)
-    : short_slots_(delay < long_delay(cluster) ? 1 : 2), length_(short_slot(cluster) * short_slots_) {}
+    : short_slots_(delay < long_delay(cluster) ? 1 : 2),
+      length_(short_slot(cluster) * short_slots_),
+      are_seats_far_(delay >= short_slots_in_far_delay * short_slot(cluster)) {}
+
+ClockSlots ClockSlots::for_batches(ClusterLoad load) const {
+  ClockSlots slots = *this;
+  slots.spans_sites_ = are_seats_far_ && load != ClusterLoad::light;
+  if (slots.spans_sites_) slots.double_length();
+  if (load == ClusterLoad::busy) slots.double_length();
+  return slots;
+}
+
+Duration ClockSlots::max_wait() const {
+  return spans_sites_ ? length_ * 3 / 4 : length_ / 2;
+}
+
+Duration ClockSlots::max_lead() const {
+  return length_ / (spans_sites_ ? 16 : 4);
+}
+
+void ClockSlots::double_length() {
+  if (2 * length_ > max_length) return;
+  short_slots_ *= 2;
+  length_ *= 2;
+}
 
 Duration ClockSlots::long_delay(const Cluster& cluster) {
   return short_slot(cluster) * 7 / 10;

@@ -9,6 +9,9 @@
 
 namespace keelhold {
 
+// See JournalRate.
+enum class ClusterLoad : u8 { light, moderate, busy };
+
 class ClockSlots {
  public:
   // `delay` is a DelayGauge's. From long_delay() on, slots are twice as long.
@@ -18,26 +21,33 @@ class ClockSlots {
   // many blocks are quicker. Between distant sites they save more work than they add to the wait.
   static Duration long_delay(const Cluster& cluster);
 
-  // Those in which batches are cut and taken up: twice as long again while a JournalRate is busy. No timeout
-  // for a leader follows them.
-  ClockSlots for_batches(bool is_busy) const {
-    return is_busy ? ClockSlots(2 * short_slots_, 2 * length_) : *this;
-  }
+  // Those in which batches are cut and taken up. They double again under a moderate load if the seats are far
+  // apart, and once more in any busy cluster. No timeout for a leader follows them.
+  ClockSlots for_batches(ClusterLoad load) const;
 
   Duration length() const { return length_; }
-  // 1, 2 or 4.
+  // 1, 2, 4 or 8.
   std::size_t short_slots() const { return short_slots_; }
   // An honest leader never proposes two blocks closer together than this.
   Duration min_block_gap() const { return length_ / 2; }
+
+  // These are slots for batches, of a loaded cluster whose seats are far apart.
+  bool spans_sites() const { return spans_sites_; }
+  // How far into a slot a replica waits for a steady lane's batch. A far door's needs most of it to arrive.
+  Duration max_wait() const;
+  // A batch that comes this long before a slot begins is taken for that slot's, by a clock that is ahead.
+  Duration max_lead() const;
 
   Time start_of(Time time) const { return time - time.time_since_epoch() % length_; }
   Time next_after(Time time) const { return start_of(time) + length_; }
 
  private:
-  ClockSlots(std::size_t short_slots, Duration length) : short_slots_(short_slots), length_(length) {}
+  void double_length();
 
   std::size_t short_slots_;
   Duration length_;
+  bool are_seats_far_;
+  bool spans_sites_ = false;
 };
 
 // Tells a lane that is busy in nearly every slot from one that carries lone requests. The first keeps to the

@@ -8,12 +8,13 @@ namespace {
 // With fewer, longer slots save CPU and still lengthen the slowest waits.
 constexpr u64 min_seats = 7;
 // Entries a second, times the seats. journal/slots-that-follow-the-load.md has the rates that were tried.
+constexpr u64 moderate_rate = 70'000;
 constexpr u64 busy_rate = 245'000;
 // For each request. A payroll is little work for its size. But gateways that are kept waiting put several
 // payments into one request, and that must not end the longer slots.
 constexpr u64 max_entries_counted = 8;
 constexpr Duration span = 1s;
-constexpr Duration busy_for = 3 * span + span / 2;
+constexpr Duration load_lasts = 3 * span + span / 2;
 
 }  // namespace
 
@@ -27,7 +28,14 @@ void JournalRate::on_header(const BlockHeader& header, Time now) {
   if (now.time_since_epoch() / span == counted_at_.time_since_epoch() / span) return;
   const Duration elapsed = std::max(now - std::exchange(counted_at_, now), span);
   const u64 per_second = std::exchange(entries_, 0) * 1000 / static_cast<u64>(elapsed / 1ms);
-  if (seats_ >= min_seats && per_second * seats_ >= busy_rate) busy_until_ = now + busy_for;
+  if (seats_ < min_seats) return;
+  if (per_second * seats_ >= moderate_rate) moderate_until_ = now + load_lasts;
+  if (per_second * seats_ >= busy_rate) busy_until_ = now + load_lasts;
+}
+
+ClusterLoad JournalRate::load(Time now) const {
+  if (now < busy_until_) return ClusterLoad::busy;
+  return now < moderate_until_ ? ClusterLoad::moderate : ClusterLoad::light;
 }
 
 }  // namespace keelhold

@@ -1,10 +1,11 @@
 #pragma once
 
+#include "consensus/clock_slots.hpp"
 #include "protocol/result.hpp"
 
 namespace keelhold {
 
-// Tells a busy cluster by how fast its journal grows. Every door and replica sees that in the
+// Tells a cluster's load by how fast its journal grows. Every door and replica sees that in the
 // headers, so they agree without a message. It goes by the process's own clock, since a faulty leader could
 // squeeze the blocks' dates.
 class JournalRate {
@@ -12,7 +13,7 @@ class JournalRate {
   explicit JournalRate(const Cluster& cluster) : seats_(cluster.seats()) {}
 
   void on_header(const BlockHeader& header, Time now);
-  bool is_busy(Time now) const { return now < busy_until_; }
+  ClusterLoad load(Time now) const;
 
  private:
   u64 seats_;
@@ -20,6 +21,7 @@ class JournalRate {
   u64 journal_size_ = 0;
   u64 entries_ = 0;  // since the last count
   Time counted_at_;
+  Time moderate_until_;
   Time busy_until_;
 };
 

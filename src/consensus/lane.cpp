@@ -60,13 +60,25 @@ void Lane::restore(const SharedBatch& batch, Time now) {
 
 void Lane::store(const SharedBatch& batch, Time now) {
   KEELHOLD_ASSERT(batch->lane == executed_.lane && batch->id() > executed_.id());
+  const bool extends_chain = batch->parent_tip() == (chain_.empty() ? base() : chain_.back()->batch->tip());
   run_ = std::max(run_, batch->run);
-  if (held_.try_emplace(name_of(batch->tip()), Held{batch, now}).second) held_bytes_ += batch->bytes();
-  relink();
+  const auto [stored, is_new] = held_.try_emplace(name_of(batch->tip()), Held{batch, now});
+  if (is_new) held_bytes_ += batch->bytes();
+  if (!extends_chain || std::next(stored) != held_.end()) return relink();
+  chain_.push_back(&stored->second);
+}
+
+std::span<Lane::Held* const> Lane::pending() const {
+  const auto is_ready = [](const Held& held) {
+    return held.logged != 0 && held.authenticity == Authenticity::authentic;
+  };
+  while (ready_ < chain_.size() && is_ready(*chain_[ready_])) ++ready_;
+  return std::span(chain_).subspan(ready_);
 }
 
 void Lane::relink() {
   chain_.clear();
+  ready_ = 0;
   Tip end = base();
   for (auto next = held_.lower_bound({end.id(), {}}); next != held_.end(); ++next) {
     Held& held = next->second;

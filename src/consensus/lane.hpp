@@ -60,6 +60,8 @@ class Lane {
   const std::map<Name, Held>& held() const { return held_; }
   // The batches that follow base() without a break. This is what the replica checks and lists.
   const std::vector<Held*>& chain() const { return chain_; }
+  // The chain from its first batch that is not both logged and authentic.
+  std::span<Held* const> pending() const;
   // What a block with this tip would execute now, last to first. Nothing unless all is held and authentic.
   std::optional<std::vector<Held*>> batches_through(Tip tip);
   std::map<Name, Gap>& gaps() { return gaps_; }
@@ -97,6 +99,7 @@ class Lane {
   LaneRhythm rhythm_;
   std::map<Name, Held> held_;
   std::vector<Held*> chain_;
+  mutable std::size_t ready_ = 0;  // so many at the start of the chain have been found not to be pending
   std::size_t held_bytes_ = 0;
   std::map<Name, Gap> gaps_;
   std::set<RunId> vouched_runs_;

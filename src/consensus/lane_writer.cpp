@@ -10,6 +10,9 @@ namespace {
 constexpr std::size_t max_lone_batches = 4;
 // A member's quota has room for only a few large requests, so each wait for a slot would slow its payroll.
 constexpr std::size_t bulk_operations = limits::operations_per_request / 2;
+// A lane skips one more slot for each so much of them that it has under way. Every summary lists all those
+// batches, and all of a seat's doors share its room for them.
+constexpr Duration backlog_step = 192ms;
 // Replicas take only two new runs a second.
 constexpr Duration patience_when_full = 1s;
 
@@ -23,18 +26,21 @@ LaneWriter::LaneWriter(const Cluster& cluster, const Lease& own, Runtime& runtim
       rate_(cluster) {}
 
 ClockSlots LaneWriter::slots() const {
-  return ClockSlots(cluster_, quorum_delay_).for_batches(rate_.is_busy(runtime_.now()));
+  return ClockSlots(cluster_, quorum_delay_).for_batches(rate_.load(runtime_.now()));
 }
 
 Time LaneWriter::next_batch_at() const {
   if (unexecuted_.size() >= limits::lane_batches || unexecuted_bytes_ >= window_.bytes(quorum_delay_))
     return never;
-  // Batches grow as the credit runs out, so that it lasts through a long round trip.
-  const auto skipped = static_cast<int>(2 * unexecuted_.size() / limits::lane_batches);
   const ClockSlots slots = this->slots();
+  // Batches grow as the credit runs out, so that it lasts through a long round trip.
+  const auto under_way = static_cast<int>(unexecuted_.size());
+  const auto skipped = static_cast<int>(
+      std::max<Duration::rep>(2 * under_way / int{limits::lane_batches}, under_way * slots.length() / backlog_step));
   const Time last = rhythm_.last_batch_at();
   const bool is_lone = unexecuted_.size() < max_lone_batches && !rhythm_.is_steady(slots, last);
-  const bool is_bulky = skipped == 0 && last < last_bulk_at_ + beat;
+  // Between sites a slot is a small part of a payroll's wait, and only what did not fit goes at once.
+  const bool is_bulky = slots.spans_sites() ? was_last_full_ : skipped == 0 && last < last_bulk_at_ + beat;
   if (is_lone || is_bulky) return last + ClockSlots(cluster_).length() / 4;
   return slots.next_after(last) + skipped * std::max(slots.length(), quorum_delay_ / 8);
 }
@@ -50,6 +56,8 @@ SharedBatch LaneWriter::add(const std::vector<Request>& requests) {
   SharedBatch batch = unexecuted_.emplace_back(make_batch(header_after(epoch_, end_), requests));
   unexecuted_bytes_ += batch->bytes();
   if (batch->operations() >= batch->size() + bulk_operations) last_bulk_at_ = now;
+  const std::size_t counted_bytes = std::max(batch->bytes(), batch->operations() * limits::min_operation_bytes);
+  was_last_full_ = counted_bytes + limits::to_door_bytes > limits::batch_bytes;
   end_ = batch->tip();
   return batch;
 }

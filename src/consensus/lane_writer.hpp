@@ -69,6 +69,7 @@ class LaneWriter {
   JournalRate rate_;
   LaneRhythm rhythm_;
   Time last_bulk_at_;
+  bool was_last_full_ = false;
   Time query_at_;
   Time waiting_since_;  // for the first unexecuted batch
   // Set by the job that confirms a forgery. Each run has its own.

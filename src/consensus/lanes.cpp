@@ -14,8 +14,9 @@ constexpr Duration prompt_burst = 24 * prompt_batch_gap;
 constexpr Duration shared_slot = 4ms;
 
 Lane::Held* first_unlogged(const Lane& lane) {
-  const auto found = std::ranges::find(lane.chain(), LogMark{0}, &Lane::Held::logged);
-  return found != lane.chain().end() ? *found : nullptr;
+  const auto pending = lane.pending();
+  const auto found = std::ranges::find(pending, LogMark{0}, &Lane::Held::logged);
+  return found != pending.end() ? *found : nullptr;
 }
 
 }  // namespace
@@ -199,18 +200,18 @@ Time Lanes::lone_batches_due(Time last) const {
   return std::max(spaced, last - last.time_since_epoch() % shared_slot + shared_slot);
 }
 
-// When every steady lane has sent its batch, or else half-way through.
+// When every steady lane has sent its batch, or has had time to.
 Time Lanes::slot_closes_at(Time last) const {
   const ClockSlots slots = this->slots();
   const Time now = context_.now();
   const Time start = slots.start_of(now);
   if (is_epoch_young()) return start;
-  if (!has_steady_lane()) return lone_batches_due(last);
+  if (!keeps_to_slots()) return lone_batches_due(last);
   if (last >= start) return start + slots.length();
+  if (slots.spans_sites() && !has_steady_lane()) return start + slots.max_wait();
   for (const auto& [id, lane] : lanes_) {
-    // A door's clock may be a little ahead.
-    const bool has_sent = lane.rhythm().last_batch_at() >= start - slots.length() / 4;
-    if (!has_sent && lane.rhythm().is_steady(slots, now)) return start + slots.length() / 2;
+    const bool has_sent = lane.rhythm().last_batch_at() >= start - slots.max_lead();
+    if (!has_sent && lane.rhythm().is_steady(slots, now)) return start + slots.max_wait();
   }
   return start;
 }
@@ -256,7 +257,7 @@ void Lanes::log(Lane::Held& held) {
 
 Time Lanes::authenticate(Lane& lane) {
   Time wake = never;
-  for (Lane::Held* held : lane.chain()) {
+  for (Lane::Held* held : lane.pending()) {
     if (held->logged == 0) break;
     if (held->authenticity == Authenticity::forged) {
       const LaneId lane_id = held->batch->lane;

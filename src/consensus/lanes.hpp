@@ -54,8 +54,10 @@ class Lanes {
   // An epoch's first batches were packed again, and have waited already. They wait for no slot, so that seats
   // which end one epoch after another cannot keep them from being certified.
   bool is_epoch_young() const { return context_.now() < young_until_; }
-  ClockSlots slots() const { return context_.slots().for_batches(rate_.is_busy(context_.now())); }
+  ClockSlots slots() const { return context_.slots().for_batches(rate_.load(context_.now())); }
   bool has_steady_lane() const;
+  // Between sites, lanes skip slots in an overload, which is no time to take their batches up one by one.
+  bool keeps_to_slots() const { return slots().spans_sites() || has_steady_lane(); }
   // When to do something that is done once in a slot of the clock, and was last done at `last`.
   Time slot_closes_at(Time last) const;
 

@@ -31,7 +31,7 @@ Time Proposer::poll(View view) {
   // The bound on proposals has no room for the longer slots of a busy cluster, but for some of the delay.
   const Time impatient_at =
       table_drafted_at_ + std::min(lanes_.slots().length() * 5 / 4, slots.length() * 5 / 4 + context_.gauge.delay() / 4);
-  const bool is_patient = now < impatient_at && lanes_.has_steady_lane();
+  const bool is_patient = now < impatient_at && lanes_.keeps_to_slots();
   std::optional<Draft> draft = next_draft(is_patient);
   if (!draft) return is_patient ? impatient_at : never;
   proposed_at_ = now;

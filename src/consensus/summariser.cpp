@@ -13,6 +13,7 @@ bool is_about_to_list(const Lane& lane) {
 LaneAck ack_for(const Lane& lane, std::size_t max_batches, std::size_t max_bytes) {
   const Tip base = lane.base();
   LaneAck ack{base.lane, base.run, base.number + 1};
+  ack.digests.reserve(std::min(max_batches, lane.chain().size()));
   std::size_t bytes = 0;
   for (const Lane::Held* held : lane.chain()) {
     if (ack.digests.size() == max_batches || bytes >= max_bytes) break;
@@ -36,6 +37,18 @@ void Summariser::flush() {
   flush_at_ = never;
 }
 
+// This is asked in every turn, so it copies nothing, and looks at no batch that it has seen ready before.
+bool Summariser::may_have_news() const {
+  return std::ranges::any_of(lanes_.all(), [&](const auto& entry) {
+    const auto& [id, lane] = entry;
+    const auto pending = lane.pending();
+    const auto unlisted = std::ranges::find_if(
+        pending, [](const Lane::Held* held) { return held->authenticity != Authenticity::authentic; });
+    const BatchId end{lane.run(), lane.base().number + lane.chain().size() - (pending.end() - unlisted)};
+    return end > lane.executed().id() && end > tip_in(listed_, id).id();
+  });
+}
+
 std::vector<LaneAck> Summariser::list_lanes() const {
   std::vector<LaneAck> acks;
   std::array<std::size_t, limits::seats> listed{};
@@ -54,6 +67,7 @@ std::vector<LaneAck> Summariser::list_lanes() const {
 // follows only for a batch that took longer to authenticate, or was fetched.
 Time Summariser::summarise(Seat leader) {
   const Time now = context_.now();
+  if (now < signed_at_ + beat && !may_have_news()) return signed_at_ + beat;
   if (const Time earliest = signed_at_ + context_.slots().length() / 4; now < earliest) return earliest;
   Summary summary{context_.terms.epoch, serial_ + 1, now, list_lanes()};
   Tips ends;

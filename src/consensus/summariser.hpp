@@ -18,6 +18,7 @@ class Summariser {
   void flush();
 
  private:
+  bool may_have_news() const;
   std::vector<LaneAck> list_lanes() const;
   Time summarise(Seat leader);
 

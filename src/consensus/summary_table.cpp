@@ -15,10 +15,13 @@ void SummaryTable::on_summary(const Lease& from, SharedSummary summary) {
   ++version_;
 }
 
+bool SummaryTable::is_live(const SharedSummary& summary, Time now) const {
+  return summary && !context_.verifier.has_ended(summary->endorsement.lease, now);
+}
+
 const Summary* SummaryTable::newest(Seat seat) const {
   const SharedSummary& newest = seats_[seat].newest;
-  const bool is_live = newest && !context_.verifier.has_ended(newest->endorsement.lease, context_.now());
-  return is_live ? &newest->summary : nullptr;
+  return is_live(newest, context_.now()) ? &newest->summary : nullptr;
 }
 
 bool SummaryTable::seat_lists(Seat seat, const Tip& tip) const {
@@ -27,9 +30,11 @@ bool SummaryTable::seat_lists(Seat seat, const Tip& tip) const {
 }
 
 Summaries SummaryTable::all() const {
+  const Time now = context_.now();
   Summaries summaries;
-  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
-    if (newest(seat) != nullptr) summaries.push_back(seats_[seat].newest);
+  summaries.reserve(seats_.size());
+  for (const Author& author : seats_) {
+    if (is_live(author.newest, now)) summaries.push_back(author.newest);
   }
   return summaries;
 }

@@ -45,6 +45,7 @@ class SummaryTable {
   };
 
   bool could_be_a_members(const SignedSummary& one) const;
+  bool is_live(const SharedSummary& summary, Time now) const;
   bool is_signed(const SignedSummary& summary) const;
 
   const Context& context_;

@@ -15,6 +15,12 @@ bool TagKeys::authenticates(const Request& request, const Digest& digest) const 
          is_tagged(cluster_, *tagged, digest, identity_.seat(), *shared.key);
 }
 
+void TagKeys::prefetch_key_for(const Request& request) const {
+  const auto* tagged = std::get_if<GatewayRequest>(&request);
+  if (tagged == nullptr || tagged->command.gateway >= by_gateway_.size()) return;
+  __builtin_prefetch(&by_gateway_[tagged->command.gateway]);
+}
+
 std::span<const GatewayId> TagKeys::gateways_with(const PublicKey& key) const {
   const auto found = by_key_.find(key);
   if (found == by_key_.end()) return {};

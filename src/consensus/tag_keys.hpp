@@ -19,6 +19,8 @@ class TagKeys {
 
   // False says nothing about the request: its signature decides.
   bool authenticates(const Request& request, const Digest& digest) const;
+  // With many gateways, waiting for a key to come from memory takes longer than checking its tag.
+  void prefetch_key_for(const Request& request) const;
 
   // Those whose key it is, or last was.
   std::span<const GatewayId> gateways_with(const PublicKey& key) const;
@@ -29,7 +31,7 @@ class TagKeys {
   bool is_warm() const { return warm_; }
 
  private:
-  struct Shared {
+  struct alignas(64) Shared {  // one line of the cache
     PublicKey gateway{};
     std::optional<TagKey> key;
   };

@@ -255,7 +255,7 @@ bool CommitPipeline::finish_block() {
 void CommitPipeline::attest(Height height, bool ends_epoch) {
   unsent_attestations_.push_back(attestations_.attestation(height));
   const Time now = process_.now();
-  const Duration slot = process_.slots().length();
+  const Duration slot = epochs_.current().lanes().slots().length();
   send_attestations_at_ = std::min(send_attestations_at_, now + slot);
   if (ends_epoch || now > executed_at_ + 2 * slot) send_attestations();
 }

@@ -263,6 +263,24 @@ TEST_F(Summarising, KeepsWhatItListedOfASupersededRunEvenAcrossRestarts) {
   }
 }
 
+// All signatures are false, so each request passes by its own tag or not at all.
+TEST_F(Summarising, ChecksTheTagOfEveryRequestOfALongBatch) {
+  derive_tag_keys();
+  std::vector<Request> requests;
+  for (u64 serial = 0; serial < 11; ++serial) {
+    GatewayRequest request = forged();
+    request.command.admissions += serial;
+    requests.emplace_back(tagged(request));
+  }
+  EXPECT_TRUE(is_listed(first_in(lane, requests)));
+  Seat owner = own_seat;
+  for (const std::size_t place : {0, 3, 4, 10}) {
+    std::vector<Request> spoiled = requests;
+    std::get<GatewayRequest>(spoiled[place]).tags[own_seat][0] ^= 1;
+    EXPECT_FALSE(is_listed(first_in(++owner, spoiled))) << place;
+  }
+}
+
 TEST_F(Summarising, ATagStandsInForASignatureOnlyForItsOwnOrderSeatAndKey) {
   derive_tag_keys();
   GatewayRequest changed = tagged(forged());

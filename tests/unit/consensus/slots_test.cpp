@@ -24,6 +24,13 @@ struct Slots : testing::Test, Voter {
     }
   }
 
+  void set_delay(Duration delay) {
+    for (Seat seat = 0; seat < seats; ++seat) {
+      if (seat != own_seat) gauge.on_sample(seat, delay);
+    }
+    writer.set_quorum_delay(delay);
+  }
+
   // Between a door's batches, once it has enough under way to keep to the slots.
   Duration batch_gap() {
     Duration gap{};
@@ -34,6 +41,24 @@ struct Slots : testing::Test, Voter {
     }
     writer.begin_epoch(writer.epoch() + 1);
     return gap;
+  }
+
+  void settle_into_next_slot(Duration offset) {
+    settle(ordering->lanes().slots().next_after(runtime.now()) + offset - runtime.now());
+  }
+
+  // With enough requests to count towards a steady lane.
+  Tip send_batch(Seat seat) {
+    Tip& end = ends.try_emplace(seat, opening(seat)).first->second;
+    const std::vector<Request> requests(8, keys.read_request(0, {ReadMember{}}));
+    const SharedBatch batch = make_batch(header_after(epoch, end), requests);
+    ordering->on_message(member(seat).lease, batch);
+    return end = batch->tip();
+  }
+
+  Duration logged_into_slot(const Tip& tip) {
+    const Time logged = ordering->lanes().last_logged_among({tip});
+    return logged - ordering->lanes().slots().start_of(logged);
   }
 
   // The seats send lone batches in turn. Returns how many were not logged as they came.
@@ -59,6 +84,7 @@ struct Slots : testing::Test, Voter {
 };
 
 TEST_F(Slots, DoubleAtDoorsAndReplicasWhileTheJournalGrowsFastButGiveTheLeaderNoMoreTime) {
+  set_delay(5ms);
   grow_journal(30'000, 3s);
   const Duration slot = ordering->lanes().slots().length();
   const Duration gap = batch_gap();
@@ -74,12 +100,62 @@ TEST_F(Slots, DoubleAtDoorsAndReplicasWhileTheJournalGrowsFastButGiveTheLeaderNo
 }
 
 TEST_F(Slots, DoubleForCoalescedPaymentsButNoPayrollAndNoReads) {
+  set_delay(5ms);
   const Duration slot = ordering->lanes().slots().length();
   grow_journal(500, 2s, 1000);
   grow_journal(100'000, 2s, 0);
   EXPECT_EQ(ordering->lanes().slots().length(), slot);
   grow_journal(10'000, 2s, 4);
   EXPECT_EQ(ordering->lanes().slots().length(), 2 * slot);
+}
+
+TEST_F(Slots, DoubleSoonerAndTwiceBetweenSitesButGiveTheLeaderNoMoreTime) {
+  set_delay(20ms);
+  const Duration bound = ordering->leader_bound();
+  for (const auto& [rate, slot] : {std::pair(8'000U, 6ms), {12'000U, 12ms}, {40'000U, 24ms}, {8'000U, 6ms}}) {
+    grow_journal(rate, 5s);
+    EXPECT_EQ(ordering->lanes().slots().length(), slot) << rate;
+    EXPECT_EQ(batch_gap(), slot) << rate;
+    EXPECT_EQ(ordering->leader_bound(), bound) << rate;
+  }
+}
+
+TEST_F(Slots, BetweenSitesAReplicaTakesUpNearAndFarBatchesTogetherAndWaitsNoLongerForALateOne) {
+  set_delay(20ms);
+  grow_journal(40'000, 2s);
+  const auto play_slot = [&](Duration far_door) {
+    settle_into_next_slot(1ms);
+    const Tip first_sent = send_batch(0);
+    settle(far_door - 1ms);
+    const Tip last_sent = send_batch(2);
+    settle(23ms - far_door);
+    return std::pair(logged_into_slot(first_sent), logged_into_slot(last_sent));
+  };
+  // No lane is steady yet, as when they skip slots in an overload.
+  EXPECT_EQ(play_slot(15ms), std::pair(Duration(18ms), Duration(18ms)));
+  for (int slot = 0; slot < 16; ++slot) play_slot(15ms);
+  const auto [near, far] = play_slot(15ms);
+  EXPECT_EQ(near, far);
+  EXPECT_LT(far, 16ms);
+  EXPECT_EQ(play_slot(20ms).first, 18ms);
+}
+
+TEST_F(Slots, BetweenSitesOnlyAFullBatchIsFollowedAtOnceAndABacklogMakesFewerBatches) {
+  set_delay(50ms);
+  grow_journal(40'000, 2s);
+  const auto gap_after = [&](std::size_t payrolls) {
+    settle_into_next_slot(0ms);
+    std::vector<Request> requests(8, fakes::unsigned_request(1));
+    requests.insert(requests.end(), payrolls, fakes::unsigned_request(0, 1000));
+    writer.add(requests);
+    return writer.next_batch_at() - runtime.now();
+  };
+  for (int batch = 0; batch < 4; ++batch) gap_after(0);
+  EXPECT_EQ(gap_after(1), 24ms);
+  EXPECT_LT(gap_after(4), 1ms);
+  EXPECT_EQ(gap_after(0), 24ms);
+  EXPECT_EQ(gap_after(0), 48ms);
+  EXPECT_LT(gap_after(4), 1ms);
 }
 
 TEST_F(Slots, LoneBatchesThatKeepComingShareThem) {
