@@ -111,6 +111,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [A leader in an overload](a-leader-in-an-overload.md)
 - [Keeping a closed epoch closed against an attacker who moves](an-attacker-who-moves.md)
 - [Ceilings that payments do not meet](ceilings-for-paid-work.md)
+- [Making ordering cheap between sites](cheap-ordering-between-sites.md)
 - [A failed read is not damage, and lost state is not lost votes](doubt-and-damage.md)
 - [Through lanes, or through the leader?](lanes-or-through-the-leader.md)
 - [One log, and what a sync costs](log-writes.md)
