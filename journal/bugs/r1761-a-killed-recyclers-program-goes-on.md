@@ -6,4 +6,6 @@
 
 **Cause.** The recycler's death kills only the program itself, and nothing is left to enforce `--timeout` on its children. Under systemd the unit's control group should end them, which was not tried.
 
-**Open.** [A guard process](../alternatives/guard-the-recyclers-program.patch) would kill the program's group. It has not been compiled, and there is no test yet.
+**Fix.** Beside each run of the program the recycler forks a guard, which waits for the recycler's death and then kills the program's process group. A child that has left the group, as a machine that the program starts must, is spared.
+
+**Test.** `test_a_killed_recyclers_program_does_not_go_on`.

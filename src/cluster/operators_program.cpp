@@ -62,6 +62,30 @@ Expected<ProcessHandle> start(const std::string& path, const ProgramCall& call, 
   ::_exit(exit_cannot_run);
 }
 
+// The caller's death kills only the program. This process then kills the rest of the program's group.
+Expected<ProcessHandle> start_guard(pid_t group) {
+  const pid_t parent = ::getpid();
+  const pid_t guard = ::fork();
+  if (guard < 0) return system_failure("cannot guard the program");
+  if (guard > 0) return ProcessHandle::open(guard);
+  ::setsid();
+  sigset_t death;
+  sigemptyset(&death);
+  sigaddset(&death, SIGTERM);
+  ::sigprocmask(SIG_BLOCK, &death, nullptr);
+  ::prctl(PR_SET_PDEATHSIG, SIGTERM);
+  for (int signal = 0; ::getppid() == parent;) ::sigwait(&death, &signal);
+  ::kill(-group, SIGKILL);
+  ::_exit(0);
+}
+
+void end(const ProcessHandle& process) {
+  process.signal(SIGKILL);
+  while (!process.wait(look_beat)) {
+  }
+  process.reap();
+}
+
 // A signal that would end the caller does so once the program's group is gone.
 Expected<> await_end(const ProcessHandle& child, const ProgramCall& call) {
   std::optional<int> interruption;
@@ -74,10 +98,7 @@ Expected<> await_end(const ProcessHandle& child, const ProgramCall& call) {
       interruption = interruptions.take();
     }
     if (call.timeout) ::kill(-child.pid(), SIGKILL);
-    child.signal(SIGKILL);
-    while (!child.wait(look_beat)) {
-    }
-    child.reap();
+    end(child);
   }
   if (!interruption)
     return failure("{} did not end within {}", call.arguments.front(), format_duration(*call.timeout));
@@ -101,7 +122,11 @@ Expected<Bytes> run_operators_program(const ProgramCall& call) {
   KEELHOLD_TRY(output);
   const auto child = start(*path, call, input->get(), output->get());
   KEELHOLD_TRY(child);
-  KEELHOLD_TRY(await_end(*child, call));
+  // Only a program with a timeout has a group of its own.
+  const auto guard = call.timeout ? start_guard(child->pid()) : failure("it needs none");
+  const auto ended = await_end(*child, call);
+  if (guard) end(*guard);
+  KEELHOLD_TRY(ended);
   if (const int status = child->reap(); status != 0)
     return failure("{} failed: {}", call.arguments.front(), describe_exit(status));
   Bytes said(std::clamp<off_t>(::lseek(output->get(), 0, SEEK_CUR), 0, max_output_bytes));

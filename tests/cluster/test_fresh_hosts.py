@@ -60,6 +60,23 @@ def test_a_used_host_is_destroyed_with_all_that_an_intruder_left_there(new_clust
     cluster.verify()
 
 
+def recycle_seat_0_with(cluster: Cluster, request: pytest.FixtureRequest, *words: object) -> subprocess.Popen:
+    """In place of the recycler that `up` has started. The words follow --exec."""
+    supervisor = Process.of(cluster.status()["supervisor_pid"])
+    with paused([supervisor]):
+        [own] = [child for child in supervisor.children() if "\0recycle\0" in child.command() and "--seat\0" "0" in child.command()]
+        own.kill()
+        wait_until("it has ended", lambda: not own.alive())
+        recycle = ["recycle", "--dir", cluster.dir, "--seat", 0, "--exec"]
+        assert "no program" in keelhold(*recycle, cluster.home / "missing", check=False).stderr
+        assert "Copy the present `images`" in keelhold(*recycle, words[0], "--images", cluster.home, check=False).stderr
+        with (log := cluster.home / "recycler.log").open("w") as errors:
+            recycler = subprocess.Popen([KEELHOLD, *map(str, [*recycle, *words])], stderr=errors)
+        request.addfinalizer(lambda: (recycler.terminate(), recycler.wait()))
+        wait_until("this one has the seat", lambda: "replacing used hosts" in log.read_text())
+    return recycler
+
+
 def test_a_program_that_fails_or_hangs_raises_an_alarm_and_delays_no_rebuild(new_cluster, scratch, request):
     cluster = new_cluster(fresh_hosts=True, doors=0)
     old, program, told = cluster.seat(0), scratch / "make-host", scratch / "told"
@@ -75,17 +92,7 @@ def test_a_program_that_fails_or_hangs_raises_an_alarm_and_delays_no_rebuild(new
 
     behave(f'sleep 600 & echo $! "$@" > {told}; wait')
     assert "lock" in keelhold(*recycle, program, check=False).stderr, "a second recycler"
-    supervisor = Process.of(cluster.status()["supervisor_pid"])
-    with paused([supervisor]):
-        [own] = [child for child in supervisor.children() if "\0recycle\0" in child.command() and "--seat\0" "0" in child.command()]
-        own.kill()
-        wait_until("it has ended", lambda: not own.alive())
-        assert "no program" in keelhold(*recycle, scratch / "missing", check=False).stderr
-        assert "Copy the present `images`" in keelhold(*recycle, program, "--images", scratch, check=False).stderr
-        with (log := scratch / "recycler.log").open("w") as errors:
-            recycler = subprocess.Popen([KEELHOLD, *map(str, [*recycle, program, "--timeout", "5s"])], stderr=errors)
-        request.addfinalizer(lambda: (recycler.terminate(), recycler.wait()))
-        wait_until("this one has the seat", lambda: "replacing used hosts" in log.read_text())
+    recycle_seat_0_with(cluster, request, program, "--timeout", "5s")
 
     cluster.rebuild(0)
     sleeper, name, role, address, files = wait_until("the program runs", lambda: told.exists() and told.read_text().split())
@@ -101,6 +108,18 @@ def test_a_program_that_fails_or_hangs_raises_an_alarm_and_delays_no_rebuild(new
     behave(f'echo making "$1"; KEELHOLD_CONTAINERS={cluster.dir} {CONTAINER} "$@" | sed "s/$/\\r/"')
     wait_until_replaced(cluster, 0, old)
     wait_until("the alarm ends", lambda: not has_alarm(""))
+
+
+def test_a_killed_recyclers_program_does_not_go_on(new_cluster, scratch, request):
+    cluster = new_cluster(fresh_hosts=True, doors=0)
+    program, told = scratch / "make-host", scratch / "told"
+    program.write_text(f"#!/bin/sh\nsleep 90 & echo $! > {told}; wait\n")
+    program.chmod(0o755)
+    recycler = recycle_seat_0_with(cluster, request, program)
+    cluster.rebuild(0)
+    [sleeper] = wait_until("the program runs", lambda: told.exists() and told.read_text().split())
+    recycler.kill()
+    wait_until("its child is gone", lambda: not Process.of(int(sleeper)), patience_s=30)
 
 
 class Turns:

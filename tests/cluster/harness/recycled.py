@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from .machines import Machines, join, make_key
+from .machines import join, make_key
+from .networked import NetworkedMachines
 from .processes import families
 from .programs import KEELHOLD
 from .waiting import wait_until
@@ -18,35 +19,20 @@ HOSTS = ["replica0", "replica1", "replica2", "replica3", "vault0", "door0", "doo
 RESTART_S = 0.2
 
 
-def ip(script: str, on: tuple[str, ...] = ()) -> None:
-    subprocess.run([*on, "ip", "-batch", "-"], input=script, text=True, check=True)
-
-
-class RecycledMachines(Machines):
+class RecycledMachines(NetworkedMachines):
     """For a network of the test's own. It stands in for systemd, and starts again whatever ends."""
 
     def __init__(self, home: Path, request: pytest.FixtureRequest) -> None:
-        super().__init__(home, request, "10.9.0.{}:9000", HOSTS)
+        super().__init__(home, request, HOSTS)
         self._commands: dict[str, list] = {}
         self._lock, self._ending = threading.Lock(), threading.Event()
-        ip("link add switch up type bridge\naddress add 10.9.0.200/24 dev switch")
-        self._on = {part: self._plug_in(address.partition(":")[0]) for part, address in self.addresses.items()}
-
-    def _plug_in(self, address: str) -> tuple[str, ...]:
-        holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        self._request.addfinalizer(holder.communicate)
-        holder.stdout.readline()
-        ip(f"link add v{holder.pid} up master switch type veth peer name eth0 netns {holder.pid}")
-        on = "nsenter", "--net", "--target", str(holder.pid)
-        ip(f"link set lo up\naddress add {address}/24 dev eth0\nlink set eth0 up", on)
-        return on
 
     def start(self, origin: Path) -> None:
         # It takes a second, so that a test can see a host away.
         program = self.home / "make-host"
         program.write_text(f'#!/bin/sh -e\nKEELHOLD_CONTAINERS={self.home}/$1 {CONTAINER} "$@"\nsleep 1\n')
         program.chmod(0o755)
-        for part, on in self._on.items():
+        for part, on in self.on.items():
             machine = self.dir(part)
             join(origin, machine)
             shutil.rmtree(machine / "images")
