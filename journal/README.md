@@ -78,10 +78,12 @@ The developers, reviewers and testers that entries mention were language models.
 
 ## Operators
 - [A fresh host for every rebuild](a-fresh-host-for-every-rebuild.md)
+- [A signed list of addresses](a-signed-list-of-addresses.md)
 - [Held payments in bulk](held-payments-in-bulk.md) (superseded)
 - [The deployer hands over input, never state](joining.md)
 - [Signing apart](motions.md)
 - [Naming the culprit](naming-the-culprit.md)
+- [Officers who can be dismissed](officers-who-can-be-dismissed.md)
 - [Old and borrowed answers](old-and-borrowed-answers.md)
 - [One inventory and one changeover for `recover` and `upgrade`](one-inventory.md)
 - [Recovering a long history](recovering-a-long-history.md)

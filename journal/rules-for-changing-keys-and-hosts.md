@@ -2,7 +2,7 @@
 Topic: Operators
 
 **The problem.** Replacing an operator's key stops the service: 81 s in a scripted trial with 600 MB of history, which scales to two hours at 180 GB. A cluster can never gain seats. With three hosts a seat, a replica is back on each every 48 minutes, so whoever escapes the sandbox keeps that host.
-Three designs existed, as arguments. Only [recycling](a-fresh-host-for-every-rebuild.md) has been built since. This entry has what their models changed.
+Three designs existed, as arguments. [Recycling](a-fresh-host-for-every-rebuild.md) and [delegations](officers-who-can-be-dismissed.md) have been built since. This entry has what their models changed.
 
 | Rival | Why not |
 |---|---|

@@ -7,7 +7,7 @@ Eight changes were merged within an hour, each tested on its own base. Somebody 
 | Test | Before | Now | To do |
 |---|---|---|---|
 | `BuyASilentDoorNoTime` | 45 ms | Deleted | Done: [S1763](bugs/s1763-a-new-gateway-waits-at-a-silent-door.md) |
-| `Replays.RefuseEveryChangedBit*` | Every byte | Skips part of an admission | [W1762](bugs/w1762-the-audit-trusts-who-shares-a-key.md) |
+| `Replays.RefuseEveryChangedBit*` | Every byte | Skipped part of an admission | Done: [W1762](bugs/w1762-the-audit-trusts-who-shares-a-key.md) |
 | `TwoFreeRiders*` | Exactly two copies | Exactly two races | Done: it counts them again. They are four, two in each race |
 | `ADoorThatHurriesForEachRace*` | The attacker hurries at every copy | Only at a trial's | Done: it also hurries for a request that is raced while it holds it, and for the next |
 | `test_spare_seats.py`, which is new | The first reading of `status` is right | Any within 120 s | Refuse a reading that lists too many sites |

@@ -6,4 +6,8 @@
 
 **Cause.** The audit does not know the founding's keys. So if more than f seats, or a flaw in the ledger, left a founding gateway out of the sharers, that gateway's rights and limit would go unaudited. The checker trusts the same list.
 
-**Open.** `load_gateway_keys` gives those keys, checked against the genesis, so the audit can be told. The test's skip is also wider than its reason, which covers neither the rights nor the limit. No test is expected to fail yet.
+**Fix.** The audit reads `gateway-public-keys`, which the genesis file names by its digest, and works the sharers out itself. Without that file it stops at the first admission with rights, and asks for it. The checker takes the same file as `--gateway-keys`.
+
+**Rejected.** Demanding the file always. Auditors of version 2 were told that the genesis file is enough, and no entry of that version depends on who shares a key.
+
+**Tests.** `Replays.RefuseEveryChangedBit*` covers every byte again. `Replays.RefuseAnAdmissionThatHidesOrInventsAFoundingGatewayWithItsKey`, and the mutant `audit-without-founding-keys`.

@@ -56,6 +56,15 @@ bool sets_member_status(const Entry& entry) {
 
 }  // namespace
 
+Error wrong_signers(const Delegation& under, const Delegation& in_force) {
+  if (under.number > in_force.number)
+    return {fmt::format("it is signed under delegation {}, which is not in force: submit that first",
+                        under.number)};
+  return {fmt::format(
+      "delegation {} is in force, and has made every order of earlier signers void: propose it again",
+      in_force.number)};
+}
+
 OperatorDesk::OperatorDesk(const Cluster& cluster, ToolShell& shell, const SigningKey& clerk,
                            Duration patience)
     : cluster_(cluster),
@@ -70,20 +79,32 @@ OperatorDesk::OperatorDesk(const Cluster& cluster, ToolShell& shell, const Signi
 }
 
 Expected<u64> OperatorDesk::next_serial() {
-  const auto answer = submit(ledger_read({}));
+  const auto answer = send(with_nonce(ledger_read({})));
   KEELHOLD_TRY(answer);
+  if (!delegation_) delegation_.emplace();
   return result_in(*answer).next_serial;
 }
 
-ClerkRequest OperatorDesk::sign_as_clerk(const ClerkAction& action) {
-  const ClerkCommand command = clerk_command(key_.public_key(), draw_nonce(shell_.runtime()), action);
-  return {command, cluster_.sign(key_, digest_of(command))};
+Request OperatorDesk::sign_as_clerk(const ClerkAction& action) {
+  return keelhold::sign_as_clerk(cluster_, delegation_.value_or(Delegation{}), key_,
+                                 draw_nonce(shell_.runtime()), action);
 }
 
+// A refusal tells of the delegation in force.
 Expected<Answer> OperatorDesk::send_as_clerk(const ClerkAction& action) {
-  auto answer = send(sign_as_clerk(action));
-  if (answer) read_at_ = result_in(*answer).position;
-  return answer;
+  const auto is_staff = [&] {
+    return is_operator(cluster_, delegation_.value_or(Delegation{}), key_.public_key());
+  };
+  if (!is_staff()) KEELHOLD_TRY(next_serial());
+  while (is_staff()) {
+    auto answer = send(sign_as_clerk(action));
+    KEELHOLD_TRY(answer);
+    if (result_in(*answer).disposition == Disposition::not_admitted) continue;
+    if (!delegation_) delegation_.emplace();
+    read_at_ = result_in(*answer).position;
+    return answer;
+  }
+  return failure("this key is neither the clerk's nor an officer's any more");
 }
 
 template <class Report>
@@ -153,11 +174,6 @@ Expected<std::vector<MemberTotals>> OperatorDesk::read_totals(const WindowReport
   return members;
 }
 
-Expected<OperatorResult> OperatorDesk::stop(StopRequest request) {
-  request.nonce = draw_nonce(shell_.runtime());
-  return carry_out(std::move(request));
-}
-
 Expected<OperatorResult> OperatorDesk::carry_out(Request request) {
   const u64 sent_before = router_.counts().operations_sent;
   const u64 operations = operation_count(request);
@@ -191,7 +207,9 @@ Expected<OperatorResult> OperatorDesk::close_window(WindowNumber window) {
     KEELHOLD_TRY(oldest);
     if (!*oldest || (*oldest)->state != WindowState::settled) return unsent(Disposition::too_early);
   }
-  return carry_out(sign_as_clerk(CloseWindow{window}));
+  auto result = carry_out(sign_as_clerk(CloseWindow{window}));
+  // A delegation has come in between.
+  return result && result->disposition == Disposition::not_admitted ? close_window(window) : result;
 }
 
 Expected<Roster> OperatorDesk::roster() {
@@ -213,39 +231,53 @@ WardenList OperatorDesk::wardens() {
   return list;
 }
 
-OrderOutcome OperatorDesk::execute(const NumberedRequest& request, const Check& check) {
+OrderOutcome OperatorDesk::execute(const Request& request, const Check& check) {
   using namespace order_outcome;
+  const NumberedCommand& command = *numbered_in(request);
   const auto next = next_serial();
   if (!next) return Unknown{false, next.error().message};
   // Once signed, an order stays good until its serial is spent, and any door could send it in then.
-  if (request.command.serial > *next) return NotDue{*next};
+  if (command.serial > *next) return NotDue{*next};
+  const bool is_roots = decode<NumberedAction>(command.action).map(is_for_root).value_or(false);
+  if (const Delegation in_force = delegation_.value_or(Delegation{});
+      command.serial == *next && !is_roots && delegation_of(request) != in_force)
+    return Refused{wrong_signers(delegation_of(request), in_force)};
   // No other order can come in between: it would take this one's serial.
-  if (check && request.command.serial == *next) {
+  if (check && command.serial == *next) {
     const auto checked = check();
     if (!checked && has_timed_out_) return Unknown{false, checked.error().message};
     if (!checked) return Refused{checked.error()};
   }
-  auto answer = submit(request);
-  while (answer && result_in(*answer).disposition == Disposition::deferred) answer = submit(request);
+  auto answer = send(with_nonce(request));
+  while (answer && result_in(*answer).disposition == Disposition::deferred)
+    answer = send(with_nonce(request));
   if (!answer) return Unknown{true, answer.error().message};
   const OperatorResult& result = result_in(*answer);
   if (result.disposition == Disposition::executed) return Executed{result};
+  // A delegation has come in between, and this order can never be carried out.
+  if (result.disposition == Disposition::not_admitted)
+    return Refused{wrong_signers(delegation_of(request), delegation_.value_or(Delegation{}))};
   // The serial was due before this request's nonce existed, so it cannot have been too early.
   if (result.disposition != Disposition::decided_earlier)
     return Unknown{true, fmt::format("the cluster answered {}", to_string(result.disposition))};
-  const auto outcome = look_up(request.command, answer->attested->header);
+  const auto outcome = look_up(command, answer->attested->header);
   return outcome ? *outcome : Unknown{true, outcome.error().message};
 }
 
-Expected<Answer> OperatorDesk::submit(NumberedRequest request) {
-  request.nonce = draw_nonce(shell_.runtime());
-  return send(std::move(request));
+Request OperatorDesk::with_nonce(Request request) {
+  std::visit(
+      [&](auto& kind) {
+        if constexpr (requires { kind.nonce; }) kind.nonce = draw_nonce(shell_.runtime());
+      },
+      request);
+  return request;
 }
 
 Expected<Answer> OperatorDesk::send(Request request) {
   std::optional<Answer> answer;
   router_.submit(std::move(request), [&](const Answer& attested) { answer = attested; });
   KEELHOLD_TRY(wait_for([&] { return answer.has_value(); }));
+  if (const auto in_force = report_in<Delegation>(*answer)) delegation_ = in_force;
   return *answer;
 }
 

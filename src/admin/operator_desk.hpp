@@ -21,7 +21,7 @@ struct NotDue {
   u64 next_serial = 0;
 };
 
-// The caller's own check failed, so it was not sent.
+// The caller's own check failed, or another delegation than the order's is in force, so it was not sent.
 struct Refused {
   Error reason;
 };
@@ -50,6 +50,9 @@ struct WindowStatement {
   std::optional<Position> closed_at;  // of its `window_closed` entry
 };
 
+// Why an order that was signed `under` one delegation is not carried out while another is in force.
+Error wrong_signers(const Delegation& under, const Delegation& in_force);
+
 // Sees operators' orders through. After a failure, or an unknown outcome, it is of no further use.
 class OperatorDesk {
  public:
@@ -57,6 +60,9 @@ class OperatorDesk {
   OperatorDesk(const Cluster& cluster, ToolShell& shell, const SigningKey& clerk, Duration patience);
 
   Expected<u64> next_serial();
+  // The one in force, as of the last answer that showed it: next_serial() does, and so does every ordered
+  // read. Nothing before the first of those.
+  const std::optional<Delegation>& delegation() const { return delegation_; }
   // The newest that 2f + 1 seats show. If fewer answer, it may be as old as a lease. Anybody may ask.
   Expected<Roster> roster();
   // Every replacement that a lease has shown, even if no one list has them all.
@@ -74,20 +80,23 @@ class OperatorDesk {
   Position read_at() const { return read_at_; }
   bool has_timed_out() const { return has_timed_out_; }
 
-  // It is safe to repeat these two at any time.
-  Expected<OperatorResult> stop(StopRequest request);
+  // It is safe to repeat these three at any time. A delegation may be brought with any key.
+  Expected<OperatorResult> delegate(DelegationRequest request) {
+    return carry_out(with_nonce(std::move(request)));
+  }
+  Expected<OperatorResult> stop(Request request) { return carry_out(with_nonce(std::move(request))); }
   Expected<OperatorResult> close_window(WindowNumber window);
 
   // It is safe to repeat this at any time: a serial is executed once. If that has not happened yet, `check`
   // may read the ledger through this desk, and refuse the order.
   using Check = std::function<Expected<>()>;
-  OrderOutcome execute(const NumberedRequest& request, const Check& check = {});
+  OrderOutcome execute(const Request& request, const Check& check = {});
 
  private:
-  Expected<Answer> submit(NumberedRequest request);
+  Request with_nonce(Request request);
   Expected<Answer> send(Request request);
   Expected<OperatorResult> carry_out(Request request);
-  ClerkRequest sign_as_clerk(const ClerkAction& action);
+  Request sign_as_clerk(const ClerkAction& action);
   Expected<Answer> send_as_clerk(const ClerkAction& action);
   template <class Report>
   Expected<std::optional<Report>> read(const ClerkAction& query);
@@ -104,6 +113,7 @@ class OperatorDesk {
   std::unique_ptr<ToolShell::Links> links_;
   Router router_;
   CopyWatch copies_;
+  std::optional<Delegation> delegation_;
   Position read_at_ = 0;
   bool has_timed_out_ = false;
 };

@@ -20,7 +20,7 @@ void RosterPoll::on_door_up(DoorId door, const PublicKey& key) {
 // Each door gets one greeting and one standing checked.
 void RosterPoll::on_door_message(DoorId door, FromDoor message) {
   const auto found = doors_.find(door);
-  if (found == doors_.end()) return;
+  if (found == doors_.end() || std::holds_alternative<SignedAddressList>(message)) return;
   Door& from = found->second;
   const auto* greeting = std::get_if<Greeting>(&message);
   if (greeting != nullptr && from.terms) return;

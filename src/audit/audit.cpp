@@ -25,6 +25,7 @@ class Auditor {
         replay_(std::move(replay)) {}
 
   const replay::State& state() const { return replay_.state(); }
+  void take_founding_keys(std::span<const PublicKey> keys) { replay_.take_founding_keys(keys); }
 
   Bytes save(const NetPositions* nets) const {
     Bytes saved = encode(cluster_.ledger_id());
@@ -186,8 +187,26 @@ class Auditor {
     return replay_.state().totals.operator_orders + replay_.state().totals.stop_orders;
   }
 
+  // As the members would, if there is a key for each of them.
   Expected<> read_live(u64 first, u64 end) {
     std::vector<AuditSource::Reads> orders = plan_reads(first, end);
+    u64 planned = 0;
+    for (const AuditSource::Reads& order : orders) planned += order.accounts.size();
+    if (planned < end - first && replay_.state().version >= 3) KEELHOLD_TRY(read_as_clerk(first, end));
+    if (reads_.empty()) KEELHOLD_TRY(read_as_members(std::move(orders), first, end));
+    std::ranges::sort(reads_, {}, [](const LiveRead& read) { return read.reading.position; });
+    return {};
+  }
+
+  Expected<> read_as_clerk(u64 first, u64 end) {
+    const auto readings = source_.read_as_clerk(first, end);
+    KEELHOLD_TRY(readings);
+    for (const AuditSource::Reading& reading : *readings)
+      reads_.push_back({replay_.state().accounts.numbers.number_of(first++), reading});
+    return {};
+  }
+
+  Expected<> read_as_members(std::vector<AuditSource::Reads> orders, u64 first, u64 end) {
     auto results = source_.read_accounts(orders);
     while (!results) {
       // Since the replay's header, the operators may have revoked one of those gateways, or changed its key.
@@ -200,7 +219,6 @@ class Auditor {
     for (const AuditSource::Reads& order : orders) {
       for (const AccountId account : order.accounts) reads_.push_back({account, results->at(reads_.size())});
     }
-    std::ranges::sort(reads_, {}, [](const LiveRead& read) { return read.reading.position; });
     return {};
   }
 
@@ -260,9 +278,9 @@ Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const E
   if (resumes) {
     KEELHOLD_TRY(auditor.resume(*options.progress, options.nets));
     if (options.on_resume) KEELHOLD_TRY(options.on_resume(auditor.state()));
-  } else if (options.copy != nullptr) {
-    KEELHOLD_TRY(auditor.replay_copy(*options.copy));
   }
+  auditor.take_founding_keys(options.founding_keys);
+  if (!resumes && options.copy != nullptr) KEELHOLD_TRY(auditor.replay_copy(*options.copy));
   auto report = auditor.run();
   if (report && options.progress != nullptr) {
     *options.progress = Bytes();  // it is as large as the accounts

@@ -35,6 +35,10 @@ class AuditSource {
   // Ordered reads. One reading for each account, in order.
   virtual Expected<std::vector<Reading>> read_accounts(const std::vector<Reads>& orders) = 0;
 
+  // Ordered reads with the clerk's key, which take version 3. One reading for each account from the `first`
+  // that was opened up to `end`, in order. None at all if this source cannot read so.
+  virtual Expected<std::vector<Reading>> read_as_clerk(u64 /*first*/, u64 /*end*/) { return {}; }
+
   // The key that read_accounts() would use, if it has one.
   virtual std::optional<PublicKey> key_of(GatewayId gateway) = 0;
 };
@@ -44,7 +48,7 @@ struct AuditReport {
   ReplayTotals totals;
   Amount money = 0;
   u64 accounts = 0;                  // when the audit began
-  u64 accounts_compared = 0;         // the rest belong to institutions for which the source has no key
+  u64 accounts_compared = 0;         // under version 2, only those of members for which the source has a key
   Position resumed_at = 0;           // the entries below this were checked by earlier audits
   Time resumed_after = Time::min();  // the time of the last of those
   // Calls whose key had been used before, so long ago that only their gateway could know. See KeyUses.
@@ -70,6 +74,8 @@ struct AuditOptions {
   std::function<Expected<>(const replay::State&)> on_resume;
   // What the observer sums up. `progress` carries the sums beyond its range to the next audit.
   NetPositions* nets = nullptr;
+  // See Replay::take_founding_keys().
+  std::span<const PublicKey> founding_keys;
 };
 
 // Fails at the first thing that is wrong. Its memory follows the number of accounts, not of entries.

@@ -74,7 +74,7 @@ class Command {
     const bool widens = is_own && !admission.rights &&
                         state_.named_key(gateways[admission.gateway].key) != nullptr &&
                         state_.named_key(admission.key) == nullptr;
-    const std::vector<GatewayId> said_to_share = std::exchange(admission.sharers, {});
+    admission.sharers.clear();
     if (!number(state_.has_member(admission.member) && (is_new || is_own) && names_last_stop &&
                 !is_older_than_stop && !widens))
       return {};
@@ -84,7 +84,7 @@ class Command {
     gateway.admitted = true;
     gateway.is_book_closed = gateway.is_stopped = false;
     gateway.key = admission.key;
-    if (admission.rights) name_rights(admission, *admission.rights, said_to_share);
+    if (admission.rights) name_rights(admission, *admission.rights);
     return {};
   }
 
@@ -219,6 +219,18 @@ class Command {
                    raised.version);
   }
 
+  Expected<> operator()(tail::Delegated& delegated) {
+    const auto& [number, officers, threshold, clerk] = delegated.delegation;
+    if (number <= state_.delegation.number)
+      return failure("delegation {} is not above {}, which is in force", number, state_.delegation.number);
+    const std::set<PublicKey> distinct(officers.begin(), officers.end());
+    if (distinct.size() < officers.size() || distinct.contains(clerk)) return failure("it names a key twice");
+    if (threshold == 0 || threshold > officers.size() || officers.size() > Delegation::max_officers)
+      return failure("it cannot have {} officers and a threshold of {}", officers.size(), threshold);
+    state_.delegation = delegated.delegation;
+    return {};
+  }
+
   Expected<> operator()(tail::VoidIds& /*voided*/) {
     if (given_.first.book >= state_.gateways.size()) return failure("there is no book {}", given_.first.book);
     Gateway& book = state_.gateways[given_.first.book];
@@ -254,13 +266,8 @@ class Command {
     return !member || state_.accounts[account].member == member;
   }
 
-  // The entry's word is taken for a gateway whose key no entry has shown.
-  void name_rights(tail::Admission& admission, const KeyRights& rights,
-                   const std::vector<GatewayId>& said_to_share) {
-    std::vector<Gateway>& gateways = state_.gateways;
-    for (const GatewayId other : said_to_share) {
-      if (other < gateways.size() && !gateways[other].key) gateways[other].key = admission.key;
-    }
+  void name_rights(tail::Admission& admission, const KeyRights& rights) {
+    const std::vector<Gateway>& gateways = state_.gateways;
     for (GatewayId other = 0; other < gateways.size(); ++other) {
       if (other != admission.gateway && gateways[other].key == admission.key &&
           admission.sharers.size() < limits::sharers_per_admission)

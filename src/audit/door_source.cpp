@@ -42,8 +42,10 @@ DoorSource::DoorSource(const Cluster& cluster, ToolShell& shell, const SigningKe
 // A header that a door merely shows may be as old as a lease. That of a read which is ordered now is not.
 Expected<AttestedHeader> DoorSource::read_header() {
   std::optional<AttestedHeader> read;
-  operator_.router.submit(ledger_read(draw_nonce(shell_.runtime())),
-                          [&](const Answer& answer) { read = *answer.attested; });
+  operator_.router.submit(ledger_read(draw_nonce(shell_.runtime())), [&](const Answer& answer) {
+    read = *answer.attested;
+    note_delegation(answer);
+  });
   if (!run_until([&] { return read.has_value(); })) {
     return failure("could not learn where the journal ends: {}", operator_.router.trouble());
   }
@@ -127,6 +129,37 @@ Expected<std::vector<AuditSource::Reading>> DoorSource::read_accounts(const std:
     rest = rest.subspan(count);
   }
   return results;
+}
+
+void DoorSource::note_delegation(const Answer& answer) {
+  if (const auto* in_force = std::get_if<Delegation>(&std::get<OperatorResult>(answer.result.body).report))
+    delegation_ = *in_force;
+}
+
+// One at a time, since each answer is large, and the lanes belong to the payments.
+Expected<std::vector<AuditSource::Reading>> DoorSource::read_as_clerk(u64 first, u64 end) {
+  std::vector<Reading> readings;
+  while (first + readings.size() < end) {
+    if (!is_operator(cluster_, delegation_, operator_.key.public_key()))
+      return failure("delegation {} has dismissed this key", delegation_.number);
+    const u64 under = delegation_.number;
+    std::optional<OperatorResult> result;
+    operator_.router.submit(sign_as_clerk(cluster_, delegation_, operator_.key, draw_nonce(shell_.runtime()),
+                                          ShowBalances{first + readings.size()}),
+                            [&](const Answer& answer) {
+                              result = std::get<OperatorResult>(answer.result.body);
+                              note_delegation(answer);
+                            });
+    if (!run_until([&] { return result.has_value(); }))
+      return failure("could not read balances: {}", operator_.router.trouble());
+    if (delegation_.number > under) continue;
+    const auto* report = std::get_if<BalancesReport>(&result->report);
+    if (report == nullptr || report->balances.empty())
+      return failure("the cluster shows no balance for an account that its journal has opened");
+    for (const BalanceReading& balance : report->balances) readings.push_back({result->position, balance});
+  }
+  readings.resize(end - first);
+  return readings;
 }
 
 std::optional<PublicKey> DoorSource::key_of(GatewayId gateway) {

@@ -19,6 +19,7 @@ class DoorSource final : public AuditSource {
   Expected<BlockHeader> newest_header() override;
   Expected<> read_journal(Position start, const BlockHeader& header, const TakeSlice& take) override;
   Expected<std::vector<Reading>> read_accounts(const std::vector<Reads>& orders) override;
+  Expected<std::vector<Reading>> read_as_clerk(u64 first, u64 end) override;
   std::optional<PublicKey> key_of(GatewayId gateway) override;
 
   Expected<Receipt> receipt(Position position);
@@ -46,6 +47,7 @@ class DoorSource final : public AuditSource {
 
   Expected<AttestedHeader> read_header();
   Expected<> read_together(std::span<const Reads> orders, std::vector<Reading>& results);
+  void note_delegation(const Answer& answer);
   Caller& reader(GatewayId gateway);
   // False if patience ran out first.
   bool run_until(const std::function<bool()>& is_done);
@@ -57,6 +59,7 @@ class DoorSource final : public AuditSource {
   Trust trust_;
   Caller operator_;
   std::list<Caller> more_of_operator_;
+  Delegation delegation_;  // as of the last header
   std::map<GatewayId, Caller> readers_;
 };
 

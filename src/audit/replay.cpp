@@ -11,6 +11,7 @@ struct SavedTerms {
   std::vector<replay::ListedMember> listed;
   std::vector<replay::NamedKey> keys;
   std::vector<replay::HoldTerms> holds;
+  Delegation delegation;
 };
 
 template <class Key, class Value>
@@ -61,11 +62,18 @@ Replay::Replay(const Opening& opening, u64 ring, u64 key_span, LedgerVersion ope
     state_.gateways.push_back({.member = number % opening.institutions});
 }
 
+void Replay::take_founding_keys(std::span<const PublicKey> keys) {
+  for (std::size_t number = 0; number < std::min(keys.size(), state_.gateways.size()); ++number) {
+    if (std::optional<PublicKey>& key = state_.gateways[number].key; !key) key = keys[number];
+  }
+}
+
 void Replay::save(Bytes& out) const {
   append_encoded(out, state_.holds.all());
   append_encoded(out, state_.returns.all());
   append_encoded<replay::PlainState>(out, state_);
-  append_encoded(out, SavedTerms{values_of(state_.listed), values_of(state_.named_keys), values_of(state_.hold_terms)});
+  append_encoded(out, SavedTerms{values_of(state_.listed), values_of(state_.named_keys),
+                                 values_of(state_.hold_terms), state_.delegation});
 }
 
 std::optional<Replay> Replay::restore(codec::Reader& reader) {
@@ -77,6 +85,7 @@ std::optional<Replay> Replay::restore(codec::Reader& reader) {
   if (!reader.read(holds) || !reader.read(returns) || !reader.read<replay::PlainState>(state) ||
       (!reader.at_end() && !reader.read(later)))
     return std::nullopt;
+  state.delegation = later.delegation;
   for (const replay::Hold& hold : holds) state.holds.insert(hold);
   for (const replay::ListedMember& one : later.listed) {
     state.listed[one.member] = one;
@@ -93,7 +102,21 @@ std::optional<Replay> Replay::restore(codec::Reader& reader) {
   return restored;
 }
 
+// Rights go to every gateway that has the key.
+Expected<> Replay::check_can_follow(ByteView entry) const {
+  const auto frame =
+      !entry.empty() && entry.front() == version_3_format_byte ? frame_of(entry) : std::nullopt;
+  if (!frame || frame->head.type != static_cast<u8>(EntryType::admission) ||
+      std::ranges::all_of(state_.gateways, [](const replay::Gateway& one) { return one.key.has_value(); }))
+    return {};
+  return failure(
+      "the entry at position {} names a key's rights, and cannot be checked without the founding's keys: put "
+      "`gateway-public-keys` beside the genesis file",
+      position());
+}
+
 Expected<Entry> Replay::apply(ByteView entry) {
+  KEELHOLD_TRY(check_can_follow(entry));
   const bool is_format1 = entry.size() == JournalEntry::encoded_bytes;
   auto followed = is_format1 ? follow_format1(entry) : follow_format3(entry);
   if (!followed)

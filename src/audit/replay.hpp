@@ -17,6 +17,9 @@ class Replay {
   explicit Replay(const Opening& opening, u64 ring = limits::remembered_calls,
                   u64 key_span = default_key_span, LedgerVersion opening_version = first_ledger_version);
 
+  // By gateway. No entry shows them, and without them an admission that names rights cannot be checked.
+  void take_founding_keys(std::span<const PublicKey> keys);
+
   void save(Bytes& out) const;
   // Takes what save() wrote, and trusts it.
   static std::optional<Replay> restore(codec::Reader& reader);
@@ -40,6 +43,7 @@ class Replay {
  private:
   Replay() = default;
 
+  Expected<> check_can_follow(ByteView entry) const;
   Expected<Entry> follow_format1(ByteView bytes);
   Expected<Entry> follow_format3(ByteView bytes);
   Expected<> begin_format3();

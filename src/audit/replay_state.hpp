@@ -55,7 +55,7 @@ struct Gateway {
   MemberId member = 0;
   bool admitted = true;
   bool is_book_closed = false;
-  std::optional<PublicKey> key;  // once an entry has shown it
+  std::optional<PublicKey> key;  // nothing if it is a founding key that the audit was not given
   TransferId lowest_undecided = 1;
   std::vector<TransferId> decided_above;  // sorted; only format 1 can skip an id
   std::optional<Position> last_stop;
@@ -221,6 +221,7 @@ struct State : PlainState {
   Rows<Hold> holds;
   Rows<Returned> returns;
   boost::unordered_flat_map<MemberId, std::size_t> member_places;
+  Delegation delegation;
   std::map<MemberId, ListedMember> listed;
   std::map<PublicKey, NamedKey> named_keys;
   std::map<Position, HoldTerms> hold_terms;

@@ -10,8 +10,13 @@ namespace keelhold::cli {
 // A gateway with its own loop. Any number of processes may act as it at once.
 struct ActingGateway {
   ActingGateway(const LocalGateways& local, GatewayId id, const SigningKey& key)
-      : client(local.cluster(), key), gateway(id, key, client.trust(), client.loop(), client.links()),
-        payments(client.loop(), gateway, local.cluster().ledger_id(), local.envelope_keys(client.loop())) {}
+      : client(local.cluster(), key),
+        gateway(id, key, client.trust(), client.loop(), client.links()),
+        payments(client.loop(), gateway, local.cluster().ledger_id(), local.envelope_keys(client.loop())) {
+    client.trust().on_new_addresses = [this, &local](const SignedAddressList& list) {
+      local.save(list, client.loop());
+    };
+  }
 
   // Runs until the read that `begin` makes, with the OnRead that it is given, has been answered.
   template <class Value>

@@ -1,5 +1,7 @@
+#include "cli/admin_addresses.hpp"
 #include "cli/admin_draft.hpp"
 #include "cli/admin_members.hpp"
+#include "cli/admin_officers.hpp"
 #include "cli/admin_orders.hpp"
 #include "cli/admin_propose.hpp"
 #include "cli/admin_seat.hpp"
@@ -115,7 +117,7 @@ Action sign_command(CLI::App& command) {
     const auto known = check_against(*directory, *motion);
     KEELHOLD_TRY(known);
     if (*signer) return sign_in_hsm(*motion, *known, **signer, *file, output);
-    const auto keys = load_operator_keys(motion->cluster(), *key_files);
+    const auto keys = load_operator_keys(motion->signers(), *key_files);
     KEELHOLD_TRY(keys);
     motion->sign(*keys);
     KEELHOLD_TRY(store_motion(*motion, *file));
@@ -165,6 +167,11 @@ Action admin_command(CLI::App& command) {
       raise_version_command);
   add("set-time", "Set the ledger's time right, after wrong clocks have dated it in the future",
       set_time_command);
+  add("delegate", "Appoint or dismiss officers, who sign the orders above, or change the clerk",
+      delegate_command);
+  add("show-officers", "Print who signs orders at present, and the clerk", show_officers_command);
+  add("set-addresses", "Tell every warden, host and gateway where the seats' machines are now",
+      set_addresses_command);
   add("approve-images", "Approve new images, which upgrades the cluster within one period",
       approve_images_command);
   add("replace-warden", "Give a seat a new warden, and shut the old one's key out", replace_warden_command);

@@ -21,6 +21,8 @@ Action drafting_action(CLI::App& command, Draft<Motion> draft);
 Action motion_action(CLI::App& command, Draft<Matter> draft);
 Expected<Motion> motion_for(const Cluster& cluster, const Expected<Matter>& matter);
 
+// For an option's callback, so it throws.
+PublicKey parse_public_key(const std::string& option, const std::string& text);
 CLI::Option* add_public_key(CLI::App& command, PublicKey& key, const std::string& description);
 
 void show(const Motion& motion, const Cluster* known, Output& output);

@@ -2,7 +2,9 @@
 
 #include "admin/operator_desk.hpp"
 #include "base/overloaded.hpp"
+#include "cli/admin_addresses.hpp"
 #include "cli/admin_draft.hpp"
+#include "cli/admin_officers.hpp"
 #include "cli/options.hpp"
 #include "client/socket_shell.hpp"
 #include "cluster/deploy.hpp"
@@ -168,17 +170,23 @@ Expected<Motion> draft_withdrawal(const Cluster& cluster, const DraftOptions& op
   KEELHOLD_TRY(abandoned);
   if (abandoned->is_founding()) return withdraw_founding(cluster, options, abandoned->genesis);
   KEELHOLD_TRY(check_concerns(*abandoned, cluster, options.directory));
-  const auto against =
-      Overloaded{[](const NumberedMotion& order) -> Expected<Matter> { return order_to_spend(order.serial); },
-                 [&](const ImageList& list) { return outbid(cluster, options, list); },
-                 [&](const WardenList& list) { return outbid(cluster, options, list, named); },
-                 [&](const StopMotion& stop) { return outbid(cluster, options, stop, named); },
-                 [](const Upgrade& /*upgrade*/) -> Expected<Matter> {
-                   return failure("an upgrade cannot be withdrawn: until it is signed, just delete it");
-                 },
-                 [](const auto& /*withdrawal*/) -> Expected<Matter> {
-                   return failure("the withdrawal of a founding is final: found another cluster");
-                 }};
+  const auto against = Overloaded{
+      [](const NumberedMotion& order) -> Expected<Matter> { return order_to_spend(order.serial); },
+      [&](const ImageList& list) { return outbid(cluster, options, list); },
+      [&](const WardenList& list) { return outbid(cluster, options, list, named); },
+      [&](const StopMotion& stop) { return outbid(cluster, options, stop, named); },
+      [&](const DelegatedMotion& /*order*/) -> Expected<Matter> {
+        if (const StopMotion* stop = abandoned->stop()) return outbid(cluster, options, *stop, named);
+        return order_to_spend(abandoned->numbered()->serial);
+      },
+      [&](const Delegation& delegation) { return outbid_delegation(cluster, options, delegation); },
+      [&](const AddressList& list) { return outbid_addresses(cluster, options, list); },
+      [](const Upgrade& /*upgrade*/) -> Expected<Matter> {
+        return failure("an upgrade cannot be withdrawn: until it is signed, just delete it");
+      },
+      [](const auto& /*withdrawal*/) -> Expected<Matter> {
+        return failure("the withdrawal of a founding is final: found another cluster");
+      }};
   return motion_for(cluster, std::visit(against, abandoned->matter));
 }
 

@@ -2,7 +2,9 @@
 
 #include "admin/gateway_key_check.hpp"
 #include "base/overloaded.hpp"
+#include "cli/admin_addresses.hpp"
 #include "cli/admin_members.hpp"
+#include "cli/admin_officers.hpp"
 #include "cli/admin_windows.hpp"
 #include "cli/options.hpp"
 #include "client/text_forms.hpp"
@@ -205,10 +207,10 @@ void warn_of_caps(const NumberedMotion& order, OperatorDesk& desk, Output& outpu
   }
 }
 
-Expected<> submit_order(const Cluster& cluster, const NumberedMotion& order,
-                        const std::vector<OperatorSignature>& signatures, const AdminOptions& options,
+Expected<> submit_order(const Cluster& cluster, const Motion& motion, const AdminOptions& options,
                         std::string_view to_ask_again, Output& output) {
   using namespace order_outcome;
+  const NumberedMotion& order = *motion.numbered();
   const auto key = load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files);
   KEELHOLD_TRY(key);
   const u64 serial = order.serial;
@@ -254,8 +256,7 @@ Expected<> submit_order(const Cluster& cluster, const NumberedMotion& order,
                  [&](const Executed& executed) {
                    return report(order, executed, output).map([&] { warn_of_caps(order, desk, output); });
                  }},
-      desk.execute({order.command(), signatures},
-                   [&] { return check_order(cluster, order, options, desk, output); }));
+      desk.execute(motion.request(), [&] { return check_order(cluster, order, options, desk, output); }));
 }
 
 // How the outcomes of a stop order are worded.
@@ -277,11 +278,11 @@ StopWords words_for(const StopAction& action) {
                     action);
 }
 
-Expected<> submit_stop(const Cluster& cluster, const StopMotion& stop,
-                       const std::vector<OperatorSignature>& signatures, const AdminOptions& options,
+Expected<> submit_stop(const Cluster& cluster, const Motion& motion, const AdminOptions& options,
                        Output& output) {
+  const StopMotion& stop = *motion.stop();
   return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<> {
-    const auto result = desk.stop({stop.command(), signatures});
+    const auto result = desk.stop(motion.request());
     if (!result) return report_unknown(result.error(), output);
     note_outcome(result->disposition, result->position, output);
     const auto [target, stopped, let_in] = words_for(stop.action);
@@ -296,6 +297,9 @@ Expected<> submit_stop(const Cluster& cluster, const StopMotion& stop,
       output.say("The stop is in force: {} is {} already, since before journal position {}.", target, stopped,
                  result->position);
       output.say("This is no new stop. To void an order that was signed to lift the one in force, propose a new stop.");
+    } else if (result->disposition == Disposition::not_admitted) {
+      return failure("this order has NOT {} {}: {}", stopped, target,
+                     wrong_signers(motion.under(), desk.delegation().value_or(Delegation{})).message);
     } else if (result->disposition == Disposition::undone) {
       return failure("{} is NOT {}: it was {} since this order was proposed. Propose it again", target,
                      stopped, let_in);
@@ -472,6 +476,8 @@ Expected<> check_order(const Cluster& cluster, const NumberedMotion& order, cons
   }
   const auto* admit = admission_in(order.action);
   if (admit == nullptr) return {};
+  if (desk.delegation().value_or(Delegation{}).names(admit->key))
+    return failure("that key is an officer's or the clerk's. Have the member make its own");
   const auto keys = cluster.genesis().opening.gateways > 0
                         ? load_gateway_keys(cluster, ClusterDirectory(options.directory))
                         : std::vector<PublicKey>{};
@@ -494,7 +500,7 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
   if (std::holds_alternative<FoundingWithdrawal>(motion.matter)) {
     KEELHOLD_TRY(check_concerns(motion, *cluster, directory.root()));
   } else if (digest_of(motion.genesis) != cluster->id()) {
-    const auto* order = std::get_if<NumberedMotion>(&motion.matter);
+    const NumberedMotion* order = motion.numbered();
     if (const auto& descent = cluster->genesis().descent;
         order != nullptr && descent && descent->parent == digest_of(motion.genesis)) {
       return failure(
@@ -507,16 +513,23 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
                    directory.root().string());
   }
   if (motion.missing(&*cluster) > 0) {
-    return failure("{} more of the operators must sign this motion, with `keelhold admin sign`",
-                   motion.missing(&*cluster));
+    return failure("{} more of the {} must sign this motion, with `keelhold admin sign`",
+                   motion.missing(&*cluster), motion.under().number > 0 ? "officers" : "operators");
   }
+  const auto submit_to_ledger = [&] {
+    return motion.stop() != nullptr ? submit_stop(*cluster, motion, options, output)
+                                    : submit_order(*cluster, motion, options, to_ask_again, output);
+  };
   return std::visit(
       Overloaded{
-          [&](const NumberedMotion& order) {
-            return submit_order(*cluster, order, motion.signatures, options, to_ask_again, output);
+          [&](const NumberedMotion& /*order*/) { return submit_to_ledger(); },
+          [&](const StopMotion& /*stop*/) { return submit_to_ledger(); },
+          [&](const DelegatedMotion& /*order*/) { return submit_to_ledger(); },
+          [&](const Delegation& next) {
+            return submit_delegation(*cluster, {next, motion.signatures}, options, output);
           },
-          [&](const StopMotion& stop) {
-            return submit_stop(*cluster, stop, motion.signatures, options, output);
+          [&](const AddressList& list) {
+            return submit_addresses(*cluster, {list, motion.signatures}, directory, output);
           },
           [&](const ImageList& /*list*/) { return submit_images(*cluster, motion, directory, output); },
           [&](const Founding& /*founding*/) { return submit_images(*cluster, motion, directory, output); },

@@ -13,6 +13,8 @@ struct AdminOptions {
   std::vector<std::filesystem::path> key_files;
   u32 timeout_s = 30;
   std::vector<Seat> ignored_seats;
+  // Where with_desk() leaves the delegation that the cluster has shown to be in force. Copies share it.
+  std::shared_ptr<std::optional<Delegation>> shown = std::make_shared<std::optional<Delegation>>();
 };
 
 // --dir, --key and --timeout, for a command that signs no motion.
@@ -29,7 +31,9 @@ std::invoke_result_t<Use, OperatorDesk&> with_desk(const Cluster& cluster, const
   KEELHOLD_TRY(key);
   SocketShell shell;
   OperatorDesk desk(cluster, shell, *key, std::chrono::seconds(options.timeout_s));
-  return use(desk);
+  auto used = use(desk);
+  if (desk.delegation()) *options.shown = desk.delegation();
+  return used;
 }
 
 // Sets `outcome` and `position` for --json.

@@ -11,6 +11,7 @@
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
+#include "cluster/provision.hpp"
 #include "cluster/store_check.hpp"
 #include "cluster/store_stream.hpp"
 #include "host/open_store.hpp"
@@ -214,7 +215,9 @@ void print(const AuditReport& report, Output& output) {
                report.accounts);
   }
   if (!is_complete)
-    output.say("  not read  a balance can be read only with an admitted key of its member, in keys/gateways");
+    output.say(
+        "  not read  until `keelhold admin raise-version --to 3`, a balance can be read only with an "
+        "admitted key of its member, in keys/gateways");
 }
 
 Expected<Bytes> load_progress(const std::filesystem::path& file) {
@@ -257,6 +260,10 @@ Expected<> run_audit(const Options& options, Output& output) {
   KEELHOLD_TRY(key);
   auto seeds = load_gateway_seeds(options.directory);
   KEELHOLD_TRY(seeds);
+  const ClusterDirectory directory(options.directory);
+  const auto founding_keys = exists(directory.gateway_public_keys()) ? load_gateway_keys(*cluster, directory)
+                                                                     : std::vector<PublicKey>{};
+  KEELHOLD_TRY(founding_keys);
   std::optional<Export> rows;
   if (!options.export_file.empty()) {
     if (std::error_code none; equivalent(options.export_file, options.copy_file, none))
@@ -300,7 +307,8 @@ Expected<> run_audit(const Options& options, Output& output) {
        .copy = first_entries ? &first_entries : nullptr,
        .progress = options.state_file.empty() ? nullptr : &*progress,
        .on_resume = [&](const replay::State& state) { return rows ? rows->resume(state) : Expected<>(); },
-       .nets = &positions});
+       .nets = &positions,
+       .founding_keys = *founding_keys});
   if (stored && !stored->outcome()) return in_context(options.store.string(), stored->outcome().error());
   KEELHOLD_TRY(report);
   // Any other store that ends early cannot be told from an older copy.

@@ -152,6 +152,16 @@ struct TypedCells {
 
   void operator()(const tail::Version& raised) { add("version", raised.version); }
 
+  void operator()(const tail::Delegated& delegated) {
+    const auto& [number, officers, threshold, clerk] = delegated.delegation;
+    std::vector<std::string> keys;
+    for (const PublicKey& key : officers) keys.push_back(to_hex(key));
+    add("delegation", number);
+    add("officers", fmt::to_string(fmt::join(keys, "+")));
+    add("threshold", threshold);
+    add("clerk_key", to_hex(clerk));
+  }
+
   void operator()(const tail::Recovery& recovery) {
     add("date", exact_time(recovery.date));
     add("next_account", entry.credit);

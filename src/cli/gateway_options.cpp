@@ -1,6 +1,7 @@
 #include "cli/gateway_options.hpp"
 
 #include "os/cluster_files.hpp"
+#include "os/resolve.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -44,6 +45,11 @@ void GatewayOptions::add_to(CLI::App& command) {
   command.add_option("--timeout", timeout_s, "Seconds to wait for the answer")
       ->check(CLI::Range(0.001, 86400.0))
       ->capture_default_str();
+  command
+      .add_option("--door", doors,
+                  "Where a door of any seat is, if all have moved since this directory was last used")
+      ->type_name("HOST:PORT")
+      ->allow_extra_args(false);
 }
 
 void GatewayOptions::add_for_member(CLI::App& command) {
@@ -62,10 +68,19 @@ Expected<LocalGateways> GatewayOptions::open() const {
 }
 
 Expected<LocalGateways> GatewayOptions::open_to_read() const {
-  if (key_file.empty()) return LocalGateways::open(directory);
-  const auto key = load_key(key_file);
-  KEELHOLD_TRY(key);
-  return LocalGateways::open(directory, gateway.value_or(0), *key);
+  auto local = key_file.empty() ? LocalGateways::open(directory)
+                                : load_key(key_file).and_then([&](const SigningKey& key) {
+                                    return LocalGateways::open(directory, gateway.value_or(0), key);
+                                  });
+  KEELHOLD_TRY(local);
+  std::vector<Address> given;
+  for (const std::string& door : doors) {
+    const auto found = resolve_address(door);
+    if (!found) return in_context("--door", found.error());
+    given.insert(given.end(), found->begin(), found->end());
+  }
+  local->give_doors(std::move(given));
+  return local;
 }
 
 Expected<std::unique_ptr<ActingGateway>> GatewayOptions::act_for(const LocalGateways& local,

@@ -11,6 +11,7 @@ struct GatewayOptions {
   std::optional<GatewayId> gateway;
   std::filesystem::path key_file;
   double timeout_s = 10;
+  std::vector<std::string> doors;
 
   void add_to(CLI::App& command);
   // For a command that names no account, and so needs --gateway.

@@ -55,8 +55,10 @@ Action join_command(CLI::App& command) {
     output.say("This machine has the cluster as it was founded. The copy says, unsigned, that since then:");
     for (const std::string& change : changes) output.say("  {}", change);
     output.say(
-        "Check that with their owners. Then list each new address in agent.toml, under more_replicas, more_vaults or "
-        "more_doors. A new warden needs all its seat's changes in warden.toml.");
+        "Check that with their owners. A new address must be in the signed list (`keelhold admin "
+        "set-addresses`), or in "
+        "agent.toml, under more_replicas, more_vaults or more_doors. A new warden needs all its seat's "
+        "changes in warden.toml.");
     return {};
   };
 }

@@ -29,6 +29,7 @@ struct Options {
   bool accept_lost_history = false;
   bool only_examine = false;
   fs::path motion;
+  fs::path delegation;
   fs::path into;
   fs::path plan;
   std::optional<fs::path> images;
@@ -44,6 +45,18 @@ Expected<> add_named(const char* flag, const std::vector<std::string>& named, Ro
   return {};
 }
 
+Expected<SignedDelegation> load_signed_delegation(const Cluster& lost, const fs::path& file) {
+  if (file.empty()) return SignedDelegation{};
+  const auto motion = load_motion(file);
+  KEELHOLD_TRY(motion);
+  const auto* delegation = std::get_if<Delegation>(&motion->matter);
+  if (delegation == nullptr || digest_of(motion->genesis) != lost.id() || motion->missing() > 0)
+    return failure(
+        "--delegation: {} is no delegation that enough of the lost cluster's operators have signed",
+        file.string());
+  return SignedDelegation{*delegation, motion->signatures};
+}
+
 Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost) {
   const bool names_none = options.survivors.empty() && options.stores.empty();
   const auto cluster = load_cluster(lost.genesis());
@@ -57,6 +70,9 @@ Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost)
     return failure("--ignore-seat: seat {} is not among the survivors", *survivors.ignored.rbegin());
   KEELHOLD_TRY(check_every_disk_is_read(machine, survivors));
   for (const Seat seat : options.ignored) survivors.directories.erase(seat);
+  const auto delegation = load_signed_delegation(*cluster, options.delegation);
+  KEELHOLD_TRY(delegation);
+  survivors.delegation = *delegation;
   survivors.trusted = options.trusted;
   survivors.accepted_locks = {options.accepted_locks.begin(), options.accepted_locks.end()};
   survivors.leave_out_unconfirmed = options.leave_out_unconfirmed;
@@ -112,6 +128,13 @@ void report_stores_ahead(const std::vector<StoreAhead>& stores, Output& output) 
   }
 }
 
+void report_delegation(const Delegation& in_force, Output& output) {
+  output.json["delegation"] = in_force.number;
+  if (in_force.number == 0) return;
+  for (const std::string& line : describe_staff(in_force)) output.say("{}", line);
+  output.say("If the root has signed a later delegation, recover with --delegation and that motion.");
+}
+
 // Counts the file's rows, since a recovery that was cut short and is finished now has nothing else.
 void report_left_out(std::istream& csv, const std::string& where, Output& output) {
   u64 transfers = 0;
@@ -134,6 +157,7 @@ void report_left_out(std::istream& csv, const std::string& where, Output& output
 Expected<> report_left_out(const ClusterDirectory& directory, Output& output) {
   report_end_of_stores(end_of_stores(directory), output);
   report_stores_ahead(stores_ahead(directory), output);
+  report_delegation(load_delegation(directory).value_or(SignedDelegation{}).delegation, output);
   std::ifstream csv(directory.left_out());
   if (!csv) return failure("the ledger is recovered, but {} cannot be read", directory.left_out().string());
   report_left_out(csv, fmt::format("They are listed in {}.", directory.left_out().string()), output);
@@ -232,6 +256,7 @@ Expected<> recover(const Options& options, Output& output) {
   report(found->descent, *cluster, output);
   report_end_of_stores(found->end_of_stores, output);
   report_stores_ahead(found->stores_ahead, output);
+  report_delegation(found->delegation, output);
   std::istringstream csv(found->left_out);
   report_left_out(csv, "A recovery lists them in a file.", output);
   if (options.motion.empty()) return {};
@@ -279,6 +304,8 @@ Action recover_command(CLI::App& command) {
   command.add_flag("--accept-lost-history", options->accept_lost_history,
                    "Go past segments that are lost everywhere: take the balances from a checkpoint, and use "
                    "the stores again");
+  command.add_option("--delegation", options->delegation,
+                     "The latest signed motion that names officers, if it was not submitted in --dir");
   command.add_option("--ignore-seat", options->ignored, "Leave this seat's disks out; repeat it");
   CLI::Option* into =
       command.add_option("--into", options->into, "For many machines: the new cluster's directory");

@@ -38,6 +38,15 @@ Json describe(const std::optional<Release>& release) {
           {"newest_version", release->versions.newest}};
 }
 
+// Of the hosts that answer.
+std::optional<u64> oldest_address_list(const WardenStatus& status) {
+  std::optional<u64> oldest;
+  for (const std::optional<HostStatus>& host : status.hosts) {
+    if (host) oldest = std::min(oldest.value_or(~u64{0}), host->report.address_list.value);
+  }
+  return oldest;
+}
+
 // Turns what the wardens say into JSON, which the table is then made from.
 class Describer {
  public:
@@ -92,6 +101,7 @@ class Describer {
                                               : window       ? Json(in_seconds(*window))
                                                              : Json("unbounded")},
                 {"rebuild", rebuild(seat)},
+                {"address_list", or_null(oldest_address_list(status))},
                 {"releases", release_names(seat)},
                 {"newest_version", or_null(newest_version_of(seat))},
                 {"warden_release", seat.answered ? describe(status.release) : Json()},

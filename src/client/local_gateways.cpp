@@ -1,5 +1,7 @@
 #include "client/local_gateways.hpp"
 
+#include <unistd.h>
+
 #include <set>
 
 #include "os/cluster_files.hpp"
@@ -10,7 +12,17 @@ namespace keelhold {
 Expected<LocalGateways> LocalGateways::open_without_keys(const std::filesystem::path& directory) {
   auto cluster = load_cluster(directory / "genesis");
   KEELHOLD_TRY(cluster);
+  // One that is damaged, or is an earlier cluster's, is only a hint that is lost.
+  if (const auto saved = load_address_list(directory / "gateways")) cluster->learn(*saved);
   return LocalGateways(std::move(*cluster), directory / "gateways");
+}
+
+// A command that only reads may have no right to write here, and then the state directory is not its own.
+void LocalGateways::save(const SignedAddressList& addresses, Runtime& runtime) const {
+  if (::access(state_directory_.c_str(), W_OK) != 0) return;
+  if (const auto saved = store_file(state_directory_ / address_list_name, encode(addresses), Readers::owner);
+      !saved)
+    runtime.warn("cannot save where the doors are: {}", saved.error().message);
 }
 
 Expected<> LocalGateways::make_state_directory() const {

@@ -17,6 +17,10 @@ class LocalGateways {
                                       const SigningKey& key);
 
   const Cluster& cluster() const { return cluster_; }
+  // Before the cluster is used. See Cluster::given_doors().
+  void give_doors(std::vector<Address> doors) { cluster_.give_doors(std::move(doors)); }
+  // For Trust::on_new_addresses. The next open() starts from that list.
+  void save(const SignedAddressList& addresses, Runtime& runtime) const;
   std::size_t count() const { return seeds_.size(); }
   Expected<SigningKey> key(GatewayId gateway) const;
   // The last gateway of the institution that the account had in the opening.

@@ -27,6 +27,9 @@ class ClusterDirectory {
   Path gateway_public_keys() const { return root_ / "gateway-public-keys"; }
   Path images() const { return root_ / "images"; }
   Path warden_list() const { return root_ / warden_list_name; }
+  Path address_list() const { return root_ / address_list_name; }
+  // The latest that was seen to come into force here.
+  Path delegation() const { return root_ / "delegation"; }
   Path founding_motion() const { return root_ / "founding.motion"; }
   // In what `upgrade --into` wrote. In a cluster's directory, it is the upgrade to format 2.
   Path upgrade_motion() const { return root_ / "upgrade.motion"; }
@@ -81,6 +84,8 @@ class ClusterDirectory {
             gateway_public_keys(),
             images(),
             warden_list(),
+            address_list(),
+            delegation(),
             founding_motion(),
             upgrade_motion(),
             applied_upgrade(),

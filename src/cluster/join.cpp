@@ -158,6 +158,10 @@ Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<f
   KEELHOLD_TRY(wardens);
   const auto cluster = Cluster::from(motion.genesis, *wardens);
   KEELHOLD_TRY(cluster);
+  const auto addresses = load_address_list(handout.root());
+  KEELHOLD_TRY(addresses);
+  if (addresses->list.number > 0 && !is_authentic(*cluster, *addresses))
+    return failure("{} is not signed by this cluster's operators", handout.address_list().string());
   const FoundingSettings& settings = std::get<Founding>(motion.matter).settings;
   const auto plan = store_signed_plan(settings.plan, directory);
   KEELHOLD_TRY(plan);
@@ -181,6 +185,8 @@ Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<f
   KEELHOLD_TRY(store_motion(motion, directory.founding_motion()));
   if (!wardens->list.appointments.empty())
     KEELHOLD_TRY(store_file(directory.warden_list(), encode(*wardens), Readers::everyone));
+  if (addresses->list.number > 0)
+    KEELHOLD_TRY(store_file(directory.address_list(), encode(*addresses), Readers::everyone));
   for (const WardenConfig& seat : *seats) KEELHOLD_TRY(write_seat(*plan, seat, directory));
   if (!duties->hosts.empty() && !upgrade)
     KEELHOLD_TRY(provision(*cluster, *seats, directory, duties->hosts, handout.recovered()));

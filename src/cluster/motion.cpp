@@ -18,6 +18,7 @@ Digest subject_of(const Motion& motion) {
                                [&](const Upgrade& /*upgrade*/) { return motion.approval().subject(); },
                                [](const NumberedMotion& order) { return order.command().digest(); },
                                [](const StopMotion& stop) { return digest_of(stop.command()); },
+                               [](const DelegatedMotion& order) { return digest_of(order.command()); },
                                [](const auto& kind) { return digest_of(kind); }},
                     motion.matter);
 }
@@ -40,7 +41,45 @@ bool carries_on(const Genesis& genesis, const Cluster& known) {
          lasting(genesis) == lasting(known.genesis());
 }
 
+template <class Order>
+const Order* order_in(const Matter& matter) {
+  const auto* delegated = std::get_if<DelegatedMotion>(&matter);
+  return delegated != nullptr ? std::get_if<Order>(&delegated->order) : std::get_if<Order>(&matter);
+}
+
 }  // namespace
+
+DelegatedCommand DelegatedMotion::command() const {
+  return std::visit([&](const auto& kind) { return DelegatedCommand{under, kind.command()}; }, order);
+}
+
+Matter matter_under(const Delegation& in_force, Matter matter) {
+  if (in_force.number == 0) return matter;
+  if (const auto* stop = std::get_if<StopMotion>(&matter)) return DelegatedMotion{in_force, *stop};
+  const auto* order = std::get_if<NumberedMotion>(&matter);
+  if (order != nullptr && !is_for_root(order->action)) return DelegatedMotion{in_force, *order};
+  return matter;
+}
+
+Delegation Motion::under() const {
+  const auto* delegated = std::get_if<DelegatedMotion>(&matter);
+  return delegated != nullptr ? delegated->under : Delegation{};
+}
+
+const NumberedMotion* Motion::numbered() const {
+  return order_in<NumberedMotion>(matter);
+}
+
+const StopMotion* Motion::stop() const {
+  return order_in<StopMotion>(matter);
+}
+
+Request Motion::request() const {
+  if (const auto* delegated = std::get_if<DelegatedMotion>(&matter))
+    return DelegatedRequest{delegated->command(), signatures};
+  if (stop() != nullptr) return StopRequest{stop()->command(), signatures};
+  return NumberedRequest{numbered()->command(), signatures};
+}
 
 Digest Founding::salt() const {
   return Approval{images, {}, digest_of(settings)}.subject();
@@ -60,6 +99,8 @@ bool keeps_enough_operators(const std::vector<PublicKey>& operators, const Genes
 }
 
 std::size_t Motion::missing(const Cluster* known) const {
+  if (const Delegation officers = under(); officers.number > 0)
+    return officers.threshold - std::min<std::size_t>(signatures.size(), officers.threshold);
   const auto counts = [&](const OperatorSignature& signature) {
     return known == nullptr ||
            std::ranges::count(known->genesis().operators, genesis.operators.at(signature.index)) > 0;
@@ -114,7 +155,12 @@ Expected<Motion> decode_motion(ByteView bytes) {
   if (!motion) return failure("is cut short, damaged, or followed by other text: ask for it again");
   const auto cluster = Cluster::from(motion->genesis);
   if (!cluster) return failure("has a bad genesis file ({}): ask for it again", cluster.error().message);
-  const std::vector<PublicKey>& operators = motion->genesis.operators;
+  const auto* delegated = std::get_if<DelegatedMotion>(&motion->matter);
+  const Delegation* named =
+      delegated != nullptr ? &delegated->under : std::get_if<Delegation>(&motion->matter);
+  if (named != nullptr && !named->is_well_formed())
+    return failure("has an impossible delegation: ask for it again");
+  const std::vector<PublicKey> operators = motion->signers().officers;
   std::size_t lowest_unused = 0;
   for (const auto& [index, signature] : motion->signatures) {
     if (index < lowest_unused || index >= operators.size() ||

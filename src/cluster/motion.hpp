@@ -56,8 +56,19 @@ struct StopMotion {
   StopCommand command() const { return stop_command(action); }
 };
 
-using Matter =
-    std::variant<NumberedMotion, ImageList, WardenList, FoundingWithdrawal, Founding, Upgrade, StopMotion>;
+// Either of those, for the officers of a delegation to sign. The root signs every other kind of motion.
+struct DelegatedMotion {
+  Delegation under;
+  std::variant<NumberedMotion, StopMotion> order;
+
+  DelegatedCommand command() const;
+};
+
+using Matter = std::variant<NumberedMotion, ImageList, WardenList, FoundingWithdrawal, Founding, Upgrade,
+                            StopMotion, Delegation, DelegatedMotion, AddressList>;
+
+// The matter as it must be signed while that delegation is in force.
+Matter matter_under(const Delegation& in_force, Matter matter);
 
 // An order that changes nothing, and so only keeps every other order from having its serial. The ledger
 // journals it as an invalid opening of no accounts.
@@ -77,6 +88,15 @@ struct Motion {
   bool is_founding() const { return std::holds_alternative<Founding>(matter); }
   // Only of a founding, an upgrade, or a list of images.
   Approval approval() const;
+  // The delegation whose officers sign it. None, if the root does.
+  Delegation under() const;
+  // Those people: see staff_under().
+  Delegation signers() const { return staff_under(genesis, under()); }
+  // Each is null unless the matter is such an order, under a delegation or under none.
+  const NumberedMotion* numbered() const;
+  const StopMotion* stop() const;
+  // Only of those two kinds. It has no nonce yet.
+  Request request() const;
   // What each operator signs.
   Digest subject() const;
   // Unless that operator has signed already.

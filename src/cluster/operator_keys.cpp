@@ -28,6 +28,27 @@ Expected<> hand_to_unit(const fs::path& key) {
   return {};
 }
 
+std::vector<fs::path> root_keys_in(const ClusterDirectory& directory, const Cluster& cluster) {
+  std::vector<fs::path> files;
+  for (std::size_t index = 0; index < cluster.genesis().operators.size(); ++index) {
+    if (fs::exists(directory.operator_key(index))) files.push_back(directory.operator_key(index));
+  }
+  return files;
+}
+
+// Officers come and go, so their files have no fixed numbers.
+std::vector<fs::path> officers_keys_in(const ClusterDirectory& directory, const Delegation& delegation) {
+  std::vector<fs::path> files;
+  std::error_code none;
+  for (const fs::path& file : fs::directory_iterator(directory.keys(), none)) {
+    const std::string name = file.filename();
+    if (!name.starts_with("officer-") && !name.starts_with("operator-")) continue;
+    const auto key = load_single_key(file);
+    if (key && std::ranges::count(delegation.officers, key->public_key()) > 0) files.push_back(file);
+  }
+  return files;
+}
+
 }  // namespace
 
 Expected<SigningKey> load_single_key(const fs::path& file) {
@@ -51,13 +72,16 @@ Expected<PublicKey> make_key(const fs::path& file) {
   return key.public_key();
 }
 
-Expected<OperatorKeys> load_operator_keys(const Cluster& cluster, const std::vector<fs::path>& files) {
-  const std::vector<PublicKey>& operators = cluster.genesis().operators;
+Expected<OperatorKeys> load_operator_keys(const Delegation& signers, const std::vector<fs::path>& files) {
+  const std::vector<PublicKey>& operators = signers.officers;
   OperatorKeys keys;
   for (const fs::path& file : files) {
     const auto key = load_single_key(file);
     KEELHOLD_TRY(key);
     const auto found = std::ranges::find(operators, key->public_key());
+    if (found == operators.end() && signers.number > 0)
+      return failure("{} is no officer's key in delegation {}, and only officers sign this", file.string(),
+                     signers.number);
     if (found == operators.end()) {
       return failure(
           "{} is not an operator's key of this cluster: `keelhold admin show` lists those of a genesis file",
@@ -69,19 +93,16 @@ Expected<OperatorKeys> load_operator_keys(const Cluster& cluster, const std::vec
 }
 
 Expected<OperatorKeys> load_quorum_of_keys(const Cluster& cluster, const ClusterDirectory& directory,
-                                           std::vector<fs::path> files) {
-  const Genesis& genesis = cluster.genesis();
-  if (files.empty()) {
-    for (std::size_t index = 0; index < genesis.operators.size(); ++index) {
-      if (fs::exists(directory.operator_key(index))) files.push_back(directory.operator_key(index));
-    }
-  }
-  auto keys = load_operator_keys(cluster, files);
-  if (!keys || keys->size() >= genesis.operator_threshold) return keys;
+                                           std::vector<fs::path> files, const Delegation& under) {
+  const Delegation signers = staff_under(cluster.genesis(), under);
+  if (files.empty())
+    files = under.number > 0 ? officers_keys_in(directory, under) : root_keys_in(directory, cluster);
+  auto keys = load_operator_keys(signers, files);
+  if (!keys || keys->size() >= signers.threshold) return keys;
   return failure(
-      "this needs the keys of {} operators, and has {}: name each with --key, or have them sign a motion "
+      "this needs the keys of {} {}, and has {}: name each with --key, or have them sign a motion "
       "(--propose)",
-      genesis.operator_threshold, keys->size());
+      signers.threshold, under.number > 0 ? "officers" : "operators", keys->size());
 }
 
 Expected<SigningKey> load_clerk_key(const Cluster& cluster, const ClusterDirectory& directory,
@@ -91,11 +112,21 @@ Expected<SigningKey> load_clerk_key(const Cluster& cluster, const ClusterDirecto
     return failure("this needs the clerk's key: put it at {}, or name it with --key", file.string());
   auto key = load_single_key(file);
   KEELHOLD_TRY(key);
-  const Genesis& genesis = cluster.genesis();
-  if (key->public_key() == genesis.clerk || std::ranges::count(genesis.operators, key->public_key()) > 0)
-    return key;
-  return failure("{} is not an operator's key of this cluster, nor its clerk's: name one of those with --key",
-                 file.string());
+  const auto noted = load_delegation(directory);
+  KEELHOLD_TRY(noted);
+  if (is_operator(cluster, noted->delegation, key->public_key())) return key;
+  if (noted->delegation.number > 0) {
+    return failure(
+        "{} is neither the clerk's key nor an officer's in delegation {}: name one of those with --key. If a "
+        "later "
+        "delegation names it, submit that here too",
+        file.string(), noted->delegation.number);
+  }
+  return failure(
+      "{} is not an operator's key of this cluster, nor its clerk's: name one of those with --key. If a "
+      "delegation "
+      "names it, submit that here too",
+      file.string());
 }
 
 }  // namespace keelhold

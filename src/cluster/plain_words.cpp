@@ -204,6 +204,50 @@ Lines describe(const NumberedMotion& order) {
           fmt::format("It is order number {}, and can be carried out only once.", serial)};
 }
 
+Lines describe(const Delegation& delegation) {
+  Lines lines{
+      "DELEGATE the clearing house's orders, and DISMISS every officer and clerk who is not named here."};
+  append(lines, describe_staff(delegation));
+  add(lines,
+      "Every order or stop order that was signed before, and has not been carried out, becomes VOID. The "
+      "root keeps wardens, images, addresses, versions, foundings and delegations.");
+  warn_if_unusual(lines, delegation.number);
+  return lines;
+}
+
+Lines describe(const DelegatedMotion& delegated) {
+  const auto& [under, order] = delegated;
+  Lines lines = std::visit([](const auto& kind) { return describe(kind); }, order);
+  add(lines, "It is for officers to sign, and is good only while their delegation is in force.");
+  append(lines, describe_staff(under));
+  return lines;
+}
+
+void add_hosts(Lines& lines, const std::vector<HostAddresses>& replica_hosts,
+               const std::vector<Address>& vault_hosts, const std::vector<HostAddresses>& door_hosts) {
+  for (const auto& [peers, door] : replica_hosts)
+    add(lines, "  a replica host: peers at {}, door at {}", words_for(peers), words_for(door));
+  for (const Address& host : vault_hosts) add(lines, "  a vault host: peers at {}", words_for(host));
+  for (const auto& [peers, door] : door_hosts)
+    add(lines, "  a door's bay: peers at {}, gateways at {}", words_for(peers), words_for(door));
+}
+
+Lines describe(const AddressList& list) {
+  const auto& [number, seats] = list;
+  Lines lines;
+  add(lines,
+      "Publish these ADDRESSES (list {}). Sandboxed processes may connect to them, and gateways look for "
+      "doors there.",
+      number);
+  warn_if_unusual(lines, number);
+  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+    const auto& [warden, replica_hosts, vault_hosts, door_hosts] = seats[seat];
+    add(lines, "Seat {}'s warden is at {}.", seat, words_for(warden));
+    add_hosts(lines, replica_hosts, vault_hosts, door_hosts);
+  }
+  return lines;
+}
+
 Lines describe(const ImageList& list) {
   const auto& [version, compilations, replaces, withdraws] = list;
   Lines lines;
@@ -298,11 +342,7 @@ Lines describe(const SeatCharter& charter, Seat seat) {
   const auto& [warden, replica_hosts, vault_hosts, door_hosts, agents] = charter;
   Lines lines;
   add(lines, "Seat {}'s first warden has key {}.", seat, to_hex(warden));
-  for (const auto& [peers, door] : replica_hosts)
-    add(lines, "  a replica host: peers at {}, door at {}", words_for(peers), words_for(door));
-  for (const Address& host : vault_hosts) add(lines, "  a vault host: peers at {}", words_for(host));
-  for (const auto& [peers, door] : door_hosts)
-    add(lines, "  a door's bay: peers at {}, gateways at {}", words_for(peers), words_for(door));
+  add_hosts(lines, replica_hosts, vault_hosts, door_hosts);
   for (const PublicKey& agent : agents) add(lines, "  a host's agent: key {}", to_hex(agent));
   return lines;
 }
@@ -334,6 +374,18 @@ Lines describe_leaps(const Descent& descent) {
 }
 
 }  // namespace
+
+Lines describe_staff(const Delegation& delegation) {
+  const auto& [number, officers, threshold, clerk] = delegation;
+  Lines lines;
+  add(lines, "Under {}, any {} of these {} officers can give every order, and so create money:",
+      number > 0 ? fmt::format("delegation {}", number) : "the genesis file", threshold, officers.size());
+  for (std::size_t index = 0; index < officers.size(); ++index)
+    add(lines, "  officer {}: key {}", index, to_hex(officers[index]));
+  add(lines, "Each of them may read the whole journal and close windows. So may the clerk, with key {}.",
+      to_hex(clerk));
+  return lines;
+}
 
 Lines describe(const Descent& descent, const Thresholds& thresholds) {
   const auto& [origin, parent, ledger, time, journal_size, journal_root, proved_size, survivors, trusted,
@@ -458,7 +510,7 @@ Lines describe(const Motion& motion, const Cluster* known) {
   std::vector<u16> signers;
   signers.reserve(signatures.size());
   for (const OperatorSignature& signature : signatures) signers.push_back(signature.index);
-  add(lines, "Signed by operators {}: {}.", signers,
+  add(lines, "Signed by {} {}: {}.", motion.under().number > 0 ? "officers" : "operators", signers,
       motion.missing(known) == 0 ? "that is enough"
                                  : fmt::format("{} more must sign", motion.missing(known)));
   return lines;

@@ -17,6 +17,8 @@ Lines describe(const Cluster& cluster);
 // The genesis file that the motion brings is spelled out too, unless it is that of `known`, the reader's own
 // cluster, and the motion does not found it.
 Lines describe(const Motion& motion, const Cluster* known = nullptr);
+// Who may do what under it.
+Lines describe_staff(const Delegation& delegation);
 // What a recovery can and cannot vouch for.
 Lines describe(const Descent& descent, const Thresholds& thresholds);
 

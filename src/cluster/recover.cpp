@@ -59,6 +59,7 @@ Expected<Examination> write_ledger(const Cluster& cluster, const ClusterDirector
   salvaged->descent.ledger = written->name().manifest;
   Examination findings{salvaged->descent, to_csv(salvaged->left_out)};
   KEELHOLD_TRY(store_file(directory.left_out(), bytes_of(findings.left_out), Readers::owner));
+  KEELHOLD_TRY(note_delegation(directory, {salvaged->ledger.state().delegation()}));
   if (salvaged->end_of_stores)
     KEELHOLD_TRY(
         store_file(end_of_stores_file(directory), encode(*salvaged->end_of_stores), Readers::everyone));
@@ -233,7 +234,7 @@ Expected<Examination> examine(const ClusterDirectory& lost, const Survivors& sur
   return salvage(*cluster, lost, survivors, discard).map([](Salvaged salvaged) {
     salvaged.descent.ledger = digest_of(manifest_of(Height{}, salvaged.ledger.snapshot()));
     return Examination{salvaged.descent, to_csv(salvaged.left_out), salvaged.end_of_stores,
-                       salvaged.stores_ahead};
+                       salvaged.stores_ahead, salvaged.ledger.state().delegation()};
   });
 }
 

@@ -13,6 +13,7 @@ struct Examination {
   std::string left_out;  // as a recovery would write it to ClusterDirectory::left_out()
   std::optional<EndOfStores> end_of_stores;
   std::vector<StoreAhead> stores_ahead;
+  Delegation delegation;  // in force in the recovered ledger
 
   Digest left_out_digest() const { return sha256({bytes_of(left_out)}); }
   // Whether the motion founds a cluster on exactly these findings.

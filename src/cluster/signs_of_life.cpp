@@ -24,8 +24,9 @@ std::set<Address> addresses_of(const Cluster& cluster, const ClusterDirectory& d
   const auto add_host = [&](const Address& peers) {
     all.insert({peers, {peers.ip, static_cast<u16>(peers.port - 1)}});  // and its agent: see pool_host()
   };
+  for (const SeatAddresses& listed : cluster.addresses().list.seats) all.insert(listed.warden);
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
-    const SeatCharter& charter = cluster.genesis().seats[seat];
+    const SeatCharter& charter = cluster.hosts_of(seat);
     for (const HostAddresses& host : charter.replica_hosts) add_host(host.peers);
     for (const Address& host : charter.vault_hosts) add_host(host);
     for (const HostAddresses& host : charter.entry_hosts()) all.insert(host.door);

@@ -326,10 +326,21 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   // A recovery leaves a directory that can be copied before it starts. Otherwise, up to f count as old disks.
   const std::size_t most_blank_logs = cluster.genesis().descent ? 0 : cluster.f();
   const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
-  return salvage(cluster,
-                 {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks,
-                  most_blank_logs, survivors.keep_stores, survivors.date, survivors.accept_lost_history},
-                 sink);
+  const auto noted = load_delegation(lost);
+  KEELHOLD_TRY(noted);
+  const auto& [latest, signatures] =
+      noted->delegation.number > survivors.delegation.delegation.number ? *noted : survivors.delegation;
+  const bool is_signed = is_authentic(cluster, DelegationRequest{latest, signatures});
+  auto salvaged = salvage(cluster,
+                          {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks,
+                           most_blank_logs, survivors.keep_stores, survivors.date,
+                           survivors.accept_lost_history, is_signed ? latest : Delegation{}},
+                          sink);
+  // One that an earlier recovery noted has no signatures, and is in the journal with which this cluster
+  // began.
+  if (!salvaged || salvaged->ledger.state().delegation().number >= latest.number) return salvaged;
+  return failure("{} is not signed for this cluster, and the disks lack it: give its motion as --delegation",
+                 lost.delegation().string());
 }
 
 Expected<> note_survivors(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,

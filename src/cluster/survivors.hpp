@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/delegation_file.hpp"
 #include "cluster/inventory.hpp"
 #include "disaster/salvage.hpp"
 
@@ -25,6 +26,8 @@ struct Survivors {
   bool keep_stores = false;  // these three are as in SalvageOrders
   Time date;
   bool accept_lost_history = false;
+  // A signed one that may be later than the lost directory's. The later of the two is restated.
+  SignedDelegation delegation;
 };
 
 // The disks and stores whose names say whose they are.

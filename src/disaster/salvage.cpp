@@ -212,7 +212,14 @@ class Salvager {
     if (trail_.state && trail_.state->ledger().era() == ledger->era())
       time = std::max(time, trail_.state->chain().header.time);
     const EndOfStores end{ledger->state().next_position(), time};
-    LeftOut left_out = std::move(stragglers_).finish(*ledger, time);
+    LeftOut left_out = std::move(stragglers_).finish(*ledger, time, orders_.restated);
+    if (const Delegation& in_force = ledger->state().delegation();
+        in_force.number == orders_.restated.number && in_force != orders_.restated) {
+      return failure(
+          "the disks have another delegation {} in force: have the root sign one with a higher number, and "
+          "give it as --delegation",
+          in_force.number);
+    }
     const std::set<Seat> accepted = was_disputed ? orders_.locks.accepted : std::set<Seat>{};
     Descent descent{.origin = cluster_.ledger_id(),
                     .parent = cluster_.id(),
@@ -491,9 +498,11 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
     return failure(
         "these disks hold no checkpoint or segment of this cluster: check which seat each one belongs to");
   }
-  Trail checked = follow_trail(cluster, *remains, {});
+  LockChoices locks = orders.locks;
+  locks.restated = orders.restated.number;
+  Trail checked = follow_trail(cluster, *remains, {}, {.restated = locks.restated});
   if (checked.state) KEELHOLD_TRY(check_runnable(checked.state->ledger()));
-  Trail believed = checked.dispute ? follow_trail(cluster, *remains, orders.trusted, orders.locks) : Trail{};
+  Trail believed = checked.dispute ? follow_trail(cluster, *remains, orders.trusted, locks) : Trail{};
   if (believed.state) KEELHOLD_TRY(check_runnable(believed.state->ledger()));
   Trail& trail = checked.dispute ? believed : checked;
   if (orders.refuse_damage) KEELHOLD_TRY(check_damage(cluster, *remains, trail, orders.trusted));

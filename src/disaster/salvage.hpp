@@ -37,6 +37,9 @@ struct SalvageOrders {
   // again, and the segment may only be on a disk that was not named. Turn it on when no backup has it.
   // See journal/bugs/w1100-a-hole-in-history-stops-every-recovery.md.
   bool accept_lost_history = false;
+  // The latest that the root has signed. It comes into force whatever the disks show, or a recovery that has
+  // lost a dismissal would bring the dismissed keys back.
+  Delegation restated;
 };
 
 // The seats that have a log, and no block in it.

@@ -26,10 +26,15 @@ Stragglers::Stragglers(const Cluster& cluster, const Remains& remains, const std
     for (const Request& request : batch->requests()) {
       if (!is_authentic(cluster, request)) continue;
       if (const auto* gateways = std::get_if<GatewayRequest>(&request)) add(gateways->command);
-      if (const auto* stop = std::get_if<StopRequest>(&request))
-        stops_.emplace(digest_of(stop->command), stop->command);
-      if (const auto* order = std::get_if<NumberedRequest>(&request))
-        orders_.emplace(std::pair(order->command.serial, order->command.digest()), order->command);
+      if (const auto* next = std::get_if<DelegationRequest>(&request))
+        delegations_.emplace(std::pair(next->command.number, digest_of(next->command)), next->command);
+      const Delegation& under = delegation_of(request);
+      const auto name_of = [&](const Digest& command) {
+        return under.number == 0 ? command : sha256({command, digest_of(under)});
+      };
+      if (const StopCommand* stop = stop_in(request)) stops_[name_of(digest_of(*stop))] = {*stop, under};
+      if (const NumberedCommand* order = numbered_in(request))
+        orders_[{order->serial, name_of(order->digest())}] = {*order, under};
     }
   }
 }
@@ -60,22 +65,37 @@ void Stragglers::drop_recorded(ByteView entry) {
 
 // A revocation or a suspension pays nobody, and without it a stolen key could spend. Any other order may have
 // been withdrawn in a lost block, and given again under a later serial.
-LeftOut Stragglers::finish(Ledger& ledger, Time time) && {
+LeftOut Stragglers::finish(Ledger& ledger, Time time, const Delegation& restated) && {
   const auto next_serial = [&] { return ledger.state().counters().next_serial; };
-  std::erase_if(orders_, [&](const auto& held) { return held.second.serial < next_serial(); });
+  std::vector<Delegation> known{{}, ledger.state().delegation(), restated};
+  for (const auto& [name, delegation] : delegations_) known.push_back(delegation);
+  // Anybody can sign under a delegation that the root has never seen.
+  const auto is_made_up = [&](const auto& held) { return std::ranges::count(known, held.second.under) == 0; };
+  std::erase_if(stops_, is_made_up);
+  std::erase_if(orders_, [&](const auto& held) {
+    return is_made_up(held) || held.second.command.serial < next_serial();
+  });
+  std::erase_if(known,
+                [&](const Delegation& one) { return one.number <= ledger.state().delegation().number; });
   LeftOut left_out{.calls = calls(ledger)};
-  if (orders_.empty() && stops_.empty()) return left_out;
+  if (orders_.empty() && stops_.empty() && known.empty()) return left_out;
   ledger.clearing().begin_block(time, time, {});
-  for (const auto& [name, order] : orders_) {
+  // The order that raised the version may be lost too.
+  if (!known.empty() && ledger.state().counters().version < 3)
+    ledger.clearing().execute(numbered_command(next_serial(), RaiseVersion{3}));
+  for (const Delegation& delegation : known) ledger.clearing().execute(delegation);
+  for (const auto& [name, given] : orders_) {
+    const auto& [order, under] = given;
     const bool is_due = order.serial == next_serial();
-    if (is_due && action_in<RevokeGateway>(order)) {
-      ledger.clearing().execute(order);
+    if (is_due && action_in<RevokeGateway>(order) && under == ledger.state().delegation()) {
+      ledger.clearing().execute(order, under);
     } else {
       left_out.orders.push_back(order);
     }
   }
-  for (const auto& [name, stop] : stops_) {
-    const Disposition answer = ledger.clearing().execute(stop).disposition;
+  for (const auto& [name, given] : stops_) {
+    const auto& [stop, under] = given;
+    const Disposition answer = ledger.clearing().execute(stop, under).disposition;
     if (answer != Disposition::executed && answer != Disposition::already) left_out.stops.push_back(stop);
   }
   ledger.append_written();
@@ -91,7 +111,7 @@ bool Stragglers::may_be_admitted(const Ledger& ledger, const Signed& one) const 
   const auto admitted = ledger.gateway(one.gateway);
   if (admitted && fits(admitted->key, admitted->institution)) return true;
   return std::ranges::any_of(orders_, [&](const auto& held) {
-    const auto action = decode<NumberedAction>(held.second.action);
+    const auto action = decode<NumberedAction>(held.second.command.action);
     const AdmitGateway* admission = action ? admission_in(*action) : nullptr;
     return admission != nullptr && admission->gateway == one.gateway && fits(admission->key, admission->institution);
   });

@@ -19,8 +19,9 @@ class Stragglers {
   // Takes each entry of the journal in turn, and forgets the calls that it records.
   void drop_recorded(ByteView entry);
 
-  // Executes what only shuts somebody out, in a block of its own at `time`, and lists the rest.
-  LeftOut finish(Ledger& ledger, Time time) &&;
+  // Executes what only shuts somebody out, in a block of its own at `time`, and lists the rest. First come
+  // `restated` and any later delegation, unless the ledger has them.
+  LeftOut finish(Ledger& ledger, Time time, const Delegation& restated = {}) &&;
 
  private:
   struct Signed {
@@ -29,13 +30,20 @@ class Stragglers {
     Call call;
   };
 
+  template <class Command>
+  struct Given {
+    Command command;
+    Delegation under;
+  };
+
   void add(const GatewayCommand& command);
   bool may_be_admitted(const Ledger& ledger, const Signed& one) const;
   std::vector<Call> calls(const Ledger& ledger) const;
 
   std::map<std::pair<BookId, KeyDigest>, std::vector<Signed>> calls_;
-  std::map<std::pair<u64, Digest>, NumberedCommand> orders_;
-  std::map<Digest, StopCommand> stops_;
+  std::map<std::pair<u64, Digest>, Given<NumberedCommand>> orders_;
+  std::map<Digest, Given<StopCommand>> stops_;
+  std::map<std::pair<u64, Digest>, Delegation> delegations_;  // by number
   std::vector<CallOperation> recorded_;  // of the call that the journal has reached
 };
 

@@ -47,7 +47,7 @@ class Tracker {
         trusted_(trusted),
         choices_(choices),
         verifier_(cluster),
-        unconfirmed_(cluster.remembered_calls()) {}
+        unconfirmed_(cluster.remembered_calls(), choices.restated) {}
 
   Trail run() {
     take_checkpoint();

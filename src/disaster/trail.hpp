@@ -29,6 +29,8 @@ struct LockChoices {
   // contradictions count for no more than any seat's.
   std::set<Seat> accepted;
   bool leave_out = false;  // end the trail before the first block that is in doubt
+  // The number of the delegation that the recovery restates. The keys of any earlier one may be a thief's.
+  u64 restated = 0;
 };
 
 struct Trail {

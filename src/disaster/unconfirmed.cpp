@@ -1,6 +1,19 @@
 #include "disaster/unconfirmed.hpp"
 
 namespace keelhold {
+namespace {
+
+// It is the operators' or the clerk's, and may write.
+bool is_order(const Request& request) {
+  if (const ClerkCommand* clerks = clerks_in(request)) {
+    const auto action = decode<ClerkAction>(clerks->action);
+    return action && std::holds_alternative<CloseWindow>(*action);
+  }
+  const NumberedCommand* numbered = numbered_in(request);
+  return stop_in(request) != nullptr || (numbered != nullptr && numbered->serial != 0);
+}
+
+}  // namespace
 
 void Unconfirmed::Run::add(const Block& block, const Evidence& evidence) {
   if (!first && evidence.is_decided) return;
@@ -46,11 +59,13 @@ std::optional<std::string> Unconfirmed::add(const Block& block, const std::vecto
   return std::nullopt;
 }
 
-// As among the stragglers, a revocation or a stop is always safe. Serial 0 only reads.
+// As among the stragglers, a revocation or a stop is safe, unless its signers have been dismissed. Serial 0
+// only reads.
 bool Unconfirmed::has_unsafe_order(const Request& request) const {
-  const auto* operators = std::get_if<NumberedRequest>(&request);
-  if (operators == nullptr || operators->command.serial == 0) return false;
-  const auto action = decode<NumberedAction>(operators->command.action);
+  if (shown_.may_be_forged && delegation_of(request).number < restated_ && is_order(request)) return true;
+  const NumberedCommand* operators = numbered_in(request);
+  if (operators == nullptr || operators->serial == 0) return false;
+  const auto action = decode<NumberedAction>(operators->action);
   const bool is_revocation = action && std::holds_alternative<RevokeGateway>(*action);
   return (shown_.may_be_forged || shown_.view_has_risen) && !is_revocation;
 }

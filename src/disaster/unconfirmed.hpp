@@ -21,8 +21,8 @@ class Unconfirmed {
     bool is_genuine = false;        // those two seats are honest
   };
 
-  // The ledger remembers the keys of `ring` calls.
-  explicit Unconfirmed(u64 ring) : ring_(ring) {}
+  // The ledger remembers the keys of `ring` calls. `restated` is as in LockChoices.
+  explicit Unconfirmed(u64 ring, u64 restated = 0) : ring_(ring), restated_(restated) {}
 
   // Takes each block of the trail in turn, and says why it is not safe to execute, if it is not. `shown` is
   // the word of f + 1 seats or of the trusted one. `accepted` also takes the word of any seat whose locks the
@@ -50,6 +50,7 @@ class Unconfirmed {
   bool has_unsafe_call(const Request& request);
 
   u64 ring_;
+  u64 restated_;
   Run shown_;
   Run accepted_;
   // Of the calls in `accepted_`.

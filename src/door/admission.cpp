@@ -18,9 +18,9 @@ std::size_t bytes_of(const Request& request) {
 }
 
 // A stop order passes everything that waits, since the payments that it is meant to stop may be among them.
-// Its sender's quota still bounds how many do so at once.
+// So does a delegation, for a thief's orders. Its sender's quota still bounds how many do so at once.
 bool is_urgent(const Request& request) {
-  return std::holds_alternative<StopRequest>(request);
+  return stop_in(request) != nullptr || std::holds_alternative<DelegationRequest>(request);
 }
 
 }  // namespace

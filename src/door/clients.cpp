@@ -10,6 +10,8 @@ constexpr Duration longest_drain = 5min;
 constexpr Duration time_to_move = 1s;
 constexpr Duration greeting_gap = 500us;
 constexpr int greeting_burst = 8;
+constexpr std::size_t payers_per_delegation = 128;
+constexpr std::size_t delegations_apart = 1024;
 
 Payer stranger_with(const PublicKey& key) {
   return {strangers, u32{key[0]} << 24 | u32{key[1]} << 16 | u32{key[2]} << 8 | key[3], false};
@@ -32,6 +34,7 @@ Clients::Clients(const Lease& own, const Verifier& verifier, Runtime& runtime, C
 
 void Clients::add(CallerId caller, const PublicKey& key) {
   callers_[caller] = Caller{{key}, draining_};
+  if (addresses_.list.number > 0) links_.send(caller, addresses_);
   greet(caller);
   // Throttle by key, not by connection: otherwise reconnecting would reset the limit.
   if (const auto payer = payer_of(caller)) {
@@ -41,6 +44,11 @@ void Clients::add(CallerId caller, const PublicKey& key) {
 }
 
 // Who they are
+
+void Clients::follow_ledger(LedgerVersion version, const Delegation& in_force) {
+  ledger_version_ = version;
+  if (in_force.number > delegation_.number) delegation_ = in_force;
+}
 
 bool Clients::has_key(CallerId caller, const PublicKey& key) const {
   const auto found = callers_.find(caller);
@@ -55,7 +63,8 @@ std::optional<InstitutionId> Clients::institution_of(CallerId caller, GatewayId 
 
 bool Clients::is_operator(CallerId caller) const {
   const auto found = callers_.find(caller);
-  return found != callers_.end() && keelhold::is_operator(verifier_.cluster(), found->second.key);
+  return found != callers_.end() &&
+         keelhold::is_operator(verifier_.cluster(), delegation_, found->second.key);
 }
 
 std::optional<Seat> Clients::seat_of_warden(CallerId caller) const {
@@ -72,6 +81,11 @@ std::optional<Payer> Clients::sender_of(CallerId caller, const Request& request)
     if (!institution || !has_key(caller, command.key)) return std::nullopt;
     return Payer{*institution, command.gateway};
   }
+  if (needs_version_3(request) && ledger_version_ < 3) return std::nullopt;
+  // Anybody may bring one, since every key that is in force may be lost.
+  if (const auto* next = std::get_if<DelegationRequest>(&request);
+      next != nullptr && next->command.number >= delegation_.number)
+    return payer_of_messages(caller);
   const auto* handover = std::get_if<HandoverRequest>(&request);
   const auto* numbered = std::get_if<NumberedRequest>(&request);
   const bool is_read = numbered != nullptr && numbered->command.serial == 0;
@@ -93,10 +107,11 @@ std::optional<Payer> Clients::admin_payer(const PublicKey& key) const {
   for (Seat seat = 0; seat < verifier_.cluster().seats(); ++seat) {
     if (key == verifier_.warden(seat).key) return payer(seat);
   }
-  if (!keelhold::is_operator(verifier_.cluster(), key)) return std::nullopt;
-  // The clerk comes after the last operator.
-  const auto& operators = verifier_.cluster().genesis().operators;
-  return payer(limits::seats + (std::ranges::find(operators, key) - operators.begin()));
+  if (!keelhold::is_operator(verifier_.cluster(), delegation_, key)) return std::nullopt;
+  // The clerk comes after the last operator. Nobody inherits the debt of a key that was dismissed.
+  const std::vector<PublicKey> operators = staff_under(verifier_.cluster().genesis(), delegation_).officers;
+  const std::size_t first = limits::seats + delegation_.number % delegations_apart * payers_per_delegation;
+  return payer(first + (std::ranges::find(operators, key) - operators.begin()));
 }
 
 std::optional<Payer> Clients::payer_with(const PublicKey& key) const {

@@ -39,6 +39,11 @@ class Clients {
   // It is connected.
   Client& at(CallerId caller) { return callers_.at(caller); }
 
+  // From the ledger, or from f + 1 seats.
+  void follow_ledger(LedgerVersion version, const Delegation& in_force);
+  // For each new caller.
+  void publish(const SignedAddressList& addresses) { addresses_ = addresses; }
+
   bool is_operator(CallerId caller) const;
   std::optional<Seat> seat_of_warden(CallerId caller) const;
   // The institution of `gateway`, if the caller has proved that gateway's key.
@@ -87,6 +92,9 @@ class Clients {
   KeyLookup find_key_;
 
   boost::unordered_flat_map<CallerId, Caller> callers_;
+  LedgerVersion ledger_version_ = first_ledger_version;
+  Delegation delegation_;
+  SignedAddressList addresses_;
   ThrottledMembers throttled_;
   DoorState state_ = DoorState::joining;
   Allowance greetings_;  // that tell of new members

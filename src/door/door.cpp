@@ -119,6 +119,7 @@ DoorState Door::state() const {
 
 Time Door::poll() {
   const Time wake = registry_.poll();
+  ingress_.clients().follow_ledger(registry_.ledger_version(), registry_.delegation());
   ingress_.set_state(state());
   return std::min({wake, ingress_.write_lane(), ingress_.poll(), invitations_.poll(runtime_.now())});
 }

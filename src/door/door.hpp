@@ -30,6 +30,7 @@ class Door final : public PeerLogic, public CallerLogic {
 
   bool is_gateway(const PublicKey& key) const { return !registry_.find(key).empty(); }
   std::optional<u32> member_of(const PublicKey& key) const { return ingress_.member_of(key); }
+  void publish(const SignedAddressList& addresses) { ingress_.clients().publish(addresses); }
   void drain(const Drain& drain) { ingress_.drain(drain); }
   DoorReport report() const { return ingress_.report(); }
 

@@ -1,5 +1,7 @@
 #include "door/gateway_registry.hpp"
 
+#include <bitset>
+
 #include "base/rank.hpp"
 #include "protocol/limits.hpp"
 
@@ -86,6 +88,23 @@ void GatewayRegistry::agree() {
   pages_.resize(std::max({pages_.size(), pages_for(cluster_.genesis().opening.gateways),
                           nth_highest(std::move(sizes), cluster_.weak_quorum())}));
   for (u32 number = 0; number < pages_.size(); ++number) agree_on(number, pages_[number]);
+  agree_on_operators();
+}
+
+void GatewayRegistry::agree_on_operators() {
+  for (const auto& [peer, candidate] : indexes_) {
+    std::bitset<limits::seats> with_version;
+    std::bitset<limits::seats> with_delegation;
+    for (const auto& [other, index] : indexes_) {
+      if (index.version.value >= candidate.version.value) with_version.set(index.seat);
+      if (index.delegation.value == candidate.delegation.value) with_delegation.set(index.seat);
+    }
+    if (with_version.count() >= cluster_.weak_quorum())
+      ledger_version_ = std::max(ledger_version_, candidate.version.value);
+    if (with_delegation.count() >= cluster_.weak_quorum() &&
+        candidate.delegation.value.number > delegation_.number)
+      delegation_ = candidate.delegation.value;
+  }
 }
 
 // One honest replica that lags, and f that lie, can agree on an old page. But that replica's height is below

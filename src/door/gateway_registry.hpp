@@ -27,6 +27,10 @@ class GatewayRegistry {
   // It has had every page at some time. It may be a few round trips behind the ledger.
   bool is_loaded() const { return is_loaded_; }
 
+  // These two are agreed in the same way, and never go back.
+  LedgerVersion ledger_version() const { return ledger_version_; }
+  const Delegation& delegation() const { return delegation_; }
+
   void on_index(PeerId from, Seat seat, RegistryIndex index);
   void on_page(PeerId from, RegistryPage page);
   void on_link_down(PeerId peer) { indexes_.erase(peer); }
@@ -56,6 +60,7 @@ class GatewayRegistry {
 
   void note_key(const AdmittedGateway& admitted, GatewayId gateway, bool has_it);
   void agree();
+  void agree_on_operators();
   void agree_on(u32 number, Page& page) const;
   Time fetch();
   std::optional<PeerId> source_of(u32 number) const;
@@ -65,6 +70,8 @@ class GatewayRegistry {
   PeerLinks& links_;
   std::map<PeerId, Index> indexes_;
   std::vector<Page> pages_;
+  LedgerVersion ledger_version_ = first_ledger_version;
+  Delegation delegation_;
   boost::unordered_flat_map<PublicKey, KeyUse, DigestHash> keys_;
   std::map<u32, Fetch> fetches_;  // by page
   Seat source_;                   // moves on when one does not answer

@@ -32,6 +32,7 @@ Executor::Executor(Runtime& runtime, StateMachine machine)
     : runtime_(&runtime),
       machine_(std::make_shared<StateMachine>(std::move(machine))),
       chain_(machine_->chain()),
+      delegation_(machine_->ledger().state().delegation()),
       report_(report_of(machine_->ledger().state(), counts_)) {
   for (GatewayId gateway = 0; gateway < machine_->ledger().gateway_count(); ++gateway)
     gateways_.push_back(machine_->ledger().gateway(gateway));
@@ -58,6 +59,7 @@ std::vector<Executor::Executed> Executor::execute_run(StateMachine& machine, std
     execute(machine, block, side);
     run.push_back(
         {std::move(block), machine.chain(), ledger.state().counters().version, ledger.gateway_count()});
+    run.back().delegation = ledger.state().delegation();
     const Execution& execution = run.back().finished.execution;
     for (const GatewayId gateway : execution.gateways_named)
       run.back().gateways_named.emplace_back(gateway, ledger.gateway(gateway));
@@ -146,6 +148,7 @@ std::optional<Executor::Finished> Executor::take_finished() {
     reported_at_ = now;
   }
   report_.version = next.version;
+  delegation_ = std::move(next.delegation);
   gateways_.resize(next.gateway_count);
   for (const auto& [gateway, admitted] : next.gateways_named) {
     if (gateway < gateways_.size()) gateways_[gateway] = admitted;

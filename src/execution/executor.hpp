@@ -33,6 +33,7 @@ class Executor {
   // Nothing if unknown or revoked.
   std::optional<AdmittedGateway> gateway(GatewayId gateway) const;
   LedgerVersion ledger_version() const { return report_.version; }
+  const Delegation& delegation() const { return delegation_; }
   // But for the version, up to a second old, or from before it began to execute ahead.
   LedgerReport report() const;
 
@@ -56,6 +57,7 @@ class Executor {
     Chain chain;
     LedgerVersion version = 0;
     u64 gateway_count = 0;
+    Delegation delegation;
     std::vector<std::pair<GatewayId, std::optional<AdmittedGateway>>> gateways_named;
   };
 
@@ -76,6 +78,7 @@ class Executor {
   std::shared_ptr<Output> output_ = std::make_shared<Output>();
   bool has_started_ = false;
   Chain chain_;
+  Delegation delegation_;
   EntryCounts counts_;
   LedgerReport report_;
   Time reported_at_;

@@ -96,11 +96,12 @@ std::optional<GatewayId> gateway_in(const Expected<Action>& action) {
 }
 
 std::optional<GatewayId> gateway_named_by(const Request& request) {
-  if (const auto* stop = std::get_if<StopRequest>(&request))
-    return gateway_in<StopGateway>(decode<StopAction>(stop->command.action));
-  const auto* numbered = std::get_if<NumberedRequest>(&request);
+  if (std::holds_alternative<GatewayRequest>(request)) return std::nullopt;
+  if (const StopCommand* stop = stop_in(request))
+    return gateway_in<StopGateway>(decode<StopAction>(stop->action));
+  const NumberedCommand* numbered = numbered_in(request);
   if (numbered == nullptr) return std::nullopt;
-  const auto action = decode<NumberedAction>(numbered->command.action);
+  const auto action = decode<NumberedAction>(numbered->action);
   const AdmitGateway* admitted = action ? admission_in(*action) : nullptr;
   return admitted != nullptr ? admitted->gateway : gateway_in<RevokeGateway>(action);
 }
@@ -342,7 +343,7 @@ void StateMachine::execute(const Decoded& decoded, const Digest& digest, Executi
   }
   if (const auto gateway = gateway_named_by(request)) {
     execution.gateways_named.push_back(*gateway);
-    if (std::holds_alternative<StopRequest>(request) && entries > entries_before + 1) {
+    if (stop_in(request) != nullptr && entries > entries_before + 1) {
       std::ranges::copy(ledger_.state().holders_of(ledger_.state().books()[*gateway].key), std::back_inserter(execution.gateways_named));
     }
   }

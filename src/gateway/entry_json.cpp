@@ -236,6 +236,7 @@ void add_notice(JsonObject& json, const Entry& entry) {
     case EntryType::set_time:
     case EntryType::version:
     case EntryType::recovery:
+    case EntryType::delegation:
     // Only calls write these.
     case EntryType::transfer:
     case EntryType::hold:

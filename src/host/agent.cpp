@@ -69,7 +69,8 @@ void Agent::on_warden_message(const ToAgent& message) {
   std::visit(Overloaded{[&](const BayOrder& order) { on_order(order); },
                         [&](const Relay& relay) { on_relay(relay); },
                         [&](const WardenRecord& record) { on_record(record); },
-                        [&](const AskState& /*ask*/) { news_ = is_asked_for_state_ = true; }},
+                        [&](const AskState& /*ask*/) { news_ = is_asked_for_state_ = true; },
+                        [&](const SignedAddressList& addresses) { machine_.allow(addresses); }},
              message);
 }
 

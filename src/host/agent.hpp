@@ -47,6 +47,9 @@ class Machine {
 
   virtual WitnessReport witness_report() = 0;
 
+  // Unchecked. If it is newer and authentic, processes may connect to its hosts from now on.
+  virtual void allow(const SignedAddressList& /*addresses*/) {}
+
   // Nothing unless it is a vault host.
   virtual std::optional<StoreReport> store_report() { return std::nullopt; }
   // The vault in that bay has found the whole journal in its store. It is called at each such report.

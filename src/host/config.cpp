@@ -96,7 +96,7 @@ max_threads = {}
 max_processors = {}  # 0 is all but one
 max_disk = {}  # 0 is nine tenths of the file system
 max_files = {}
-# A process may connect only to the hosts in the genesis file and to these, as far as its role needs them.
+# A process may connect only to the hosts in the genesis file, in the list of addresses and here, as far as its role needs them.
 restrict_network = {}
 more_replicas = {}  # hosts that were added later: the agent's address, with the next port
 more_vaults = {}

@@ -20,9 +20,8 @@ constexpr Reach reach_by_role[] = {
     {.role = Role::door, .replicas = true},
 };
 
-}  // namespace
-
-std::vector<PortRange> allowed_destinations(const Genesis& genesis, const AgentConfig& config) {
+// `seats` are SeatCharters, or SeatAddresses.
+std::vector<PortRange> destinations_among(const auto& seats, const AgentConfig& config) {
   const auto* reach = std::ranges::find(reach_by_role, config.role, &Reach::role);
   if (reach == std::end(reach_by_role)) return {};
   const NetworkConfig& network = config.network;
@@ -30,7 +29,7 @@ std::vector<PortRange> allowed_destinations(const Genesis& genesis, const AgentC
   const auto add = [&](bool applies, const Address& first, u32 count = 1) {
     if (applies) allowed.push_back({first, count});
   };
-  for (const SeatCharter& seat : genesis.seats) {
+  for (const auto& seat : seats) {
     for (const HostAddresses& host : seat.replica_hosts) add(reach->replicas, host.peers);
     for (const HostAddresses& bay : seat.door_hosts) add(reach->doors, bay.peers);
     for (const HostAddresses& host : seat.replica_hosts) add(network.drill, host.door);
@@ -41,6 +40,18 @@ std::vector<PortRange> allowed_destinations(const Genesis& genesis, const AgentC
   for (const Address& host : network.more_vaults) add(reach->vaults, host, limits::vault_bays);
   for (const Address& bay : network.more_doors) add(reach->doors, bay);
   return allowed;
+}
+
+}  // namespace
+
+std::vector<PortRange> allowed_destinations(const Genesis& genesis, const AgentConfig& config) {
+  return destinations_among(genesis.seats, config);
+}
+
+std::vector<PortRange> listed_destinations(const AddressList& list, const AgentConfig& config) {
+  AgentConfig by_role = config;
+  by_role.network = {.drill = config.network.drill};
+  return destinations_among(list.seats, by_role);
 }
 
 std::vector<PortRange> allowed_destinations(std::vector<PortRange> by_role,

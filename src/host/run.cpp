@@ -75,6 +75,7 @@ class Host final : public Machine {
        const Sandbox& sandbox, const Watchdog& watchdog, LogicLoop& loop)
       : config_(config),
         config_file_(std::move(config_file)),
+        cluster_(cluster),
         genesis_(cluster.genesis()),
         destinations_(allowed_destinations(cluster.genesis(), config)),
         master_(std::move(master)),
@@ -296,6 +297,13 @@ class Host final : public Machine {
     return witness_ != nullptr ? witness_->report() : WitnessReport{};
   }
 
+  void allow(const SignedAddressList& addresses) override {
+    const u64 before = addresses_.list.number;
+    if (!learn(cluster_, addresses_, addresses) || addresses_.list.number == before) return;
+    for (auto& [bay, process] : processes_) set_destinations(process);
+    loop_.info("address list {} is in force", addresses_.list.number);
+  }
+
   std::optional<StoreReport> store_report() override {
     if (!store_) return std::nullopt;
     const AdoptedStore store = store_seen_.store.value_or(AdoptedStore{});
@@ -319,6 +327,7 @@ class Host final : public Machine {
     AgentReport measured = report;
     measured.host = host_report_;
     measured.host.clock = report.host.clock;
+    measured.host.address_list = {addresses_.list.number};
     for (BayReport& bay : measured.bays) {
       if (bay.process) bay.process->usage = processes_.at(bay.bay).usage;
       if (bay.process) bay.process->layout = processes_.at(bay.bay).layout;
@@ -335,6 +344,8 @@ class Host final : public Machine {
     Inmate inmate;
     NetworkGuard network;
     std::optional<WitnessContacts> witnesses;  // once it has a lease; empty unless it is a replica
+    // Of every list since then, because it goes on dialling a host until the last lease there has ended.
+    std::vector<PortRange> listed;
     std::unique_ptr<CheckerProcess> checker;  // of a vault
     u64 store_generation = 0;                 // likewise
     std::optional<Meter> meter;
@@ -379,8 +390,8 @@ class Host final : public Machine {
     process.meter = std::move(*meter);
     process.witnesses =
         lease.role == Role::replica ? WitnessContacts{grant.witness_contacts} : WitnessContacts{};
-    process.network.allow(allowed_destinations(destinations_, *process.witnesses),
-                          allowed_listeners(lease, config_));
+    process.network.allow({}, allowed_listeners(lease, config_));
+    set_destinations(process);
     if (process.checker) KEELHOLD_TRY(kill_after(process.checker->inmate().root(), lease.expires));
     // Killing the init kills the process only once the init gets a processor, for which the process competes.
     const auto itself = ProcessHandle::open(process.inmate.pid());
@@ -390,8 +401,13 @@ class Host final : public Machine {
   }
 
   void set_destinations(Process& process) {
-    if (process.witnesses)
-      process.network.set_destinations(allowed_destinations(destinations_, *process.witnesses));
+    if (!process.witnesses) return;
+    for (const PortRange& host : listed_destinations(addresses_.list, config_)) {
+      if (std::ranges::count(process.listed, host) == 0) process.listed.push_back(host);
+    }
+    std::vector<PortRange> allowed = allowed_destinations(destinations_, *process.witnesses);
+    allowed.insert(allowed.end(), process.listed.begin(), process.listed.end());
+    process.network.set_destinations(std::move(allowed));
   }
 
   // Hosts are listed when others have died. A restart would then end the replica, and with too few witnesses
@@ -515,8 +531,10 @@ class Host final : public Machine {
 
   const AgentConfig& config_;
   const std::filesystem::path config_file_;
+  const Cluster& cluster_;
   const Genesis& genesis_;
   std::vector<PortRange> destinations_;
+  SignedAddressList addresses_ = cluster_.addresses();
   Time next_config_read_;
   std::optional<std::filesystem::file_time_type> config_written_;
   bool config_failed_ = false;

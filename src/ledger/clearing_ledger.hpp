@@ -27,9 +27,13 @@ class ClearingLedger {
   // the memory of `result`. To be quick, first fetch its WantedRows.
   void execute(const GatewayCommand& command, const CommandBody* body, const Digest& digest,
                GatewayResult& result);
-  OperatorResult execute(const NumberedCommand& command);
-  OperatorResult execute(const StopCommand& command);
-  OperatorResult execute(const ClerkCommand& command);
+  // `under` is the delegation whose keys have signed it, or none for the genesis file's. Unless that is the
+  // one in force, nothing is written, and so no serial is spent.
+  OperatorResult execute(const NumberedCommand& command, const Delegation& under = {});
+  OperatorResult execute(const StopCommand& command, const Delegation& under = {});
+  OperatorResult execute(const ClerkCommand& command, const Delegation& under = {});
+  OperatorResult execute(const DelegatedCommand& command);
+  OperatorResult execute(const Delegation& delegation);
 
   // False once a numbered command has raised the version beyond this release. The process must then stop,
   // and neither attest nor store anything of that block.
@@ -65,6 +69,8 @@ class ClearingLedger {
   bool has_due_holds() const { return state().due_hold(time()).has_value(); }
   OperatorResult result_of(Disposition disposition) const;
   OperatorResult result_of_writing(Disposition disposition) const;
+  bool is_in_force(const Delegation& delegation) const { return delegation == state().delegation(); }
+  OperatorResult with_delegation(OperatorResult result) const;
 
   EntryWriter writer_;
   BlockSeed seed_;

@@ -142,6 +142,18 @@ Disposition EntryWriter::close_window(WindowNumber window) {
   return Disposition::executed;
 }
 
+// Any higher number will do, or one that was never submitted would block all later ones.
+Disposition EntryWriter::delegate(const Delegation& delegation) {
+  if (state_.counters().version < 3) return Disposition::too_early;
+  if (!delegation.is_well_formed()) return Disposition::invalid;
+  if (delegation == state_.delegation()) return Disposition::already;
+  if (delegation.number <= state_.delegation().number) return Disposition::undone;
+  Entry entry = blank();
+  entry.tail = tail::Delegated{delegation};
+  write(entry);
+  return Disposition::executed;
+}
+
 void EntryWriter::expire_holds() {
   for (std::size_t count = 0; count < limits::expiries_per_block; ++count) {
     const auto hold = state_.due_hold(time_);

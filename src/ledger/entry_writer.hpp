@@ -21,9 +21,10 @@ class EntryWriter {
   void write_call(GatewayId signer, const Call& call, CallResult& result);
   // Spends the next serial. An action that sets the time sets it to `agreed`, or to its own date if later.
   Entry write_numbered(const NumberedAction& action, Time agreed);
-  // Each of the next two writes nothing unless it returns `executed`.
+  // Each of the next three writes nothing unless it returns `executed`.
   Disposition write_stop(const StopAction& action);
   Disposition close_window(WindowNumber window);
+  Disposition delegate(const Delegation& delegation);
   // Up to limits::expiries_per_block, earliest first.
   void expire_holds();
   // Makes positions and account numbers leap to the marks of that date.

@@ -22,6 +22,10 @@ MemberReading reading_of(const LedgerState& state, const MemberRow& member) {
           .first_book = only_if(member.first_book != MemberRow::no_book, member.first_book)};
 }
 
+BalanceReading reading_of(const AccountRow& account) {
+  return {account.balance, account.reserved, account.state, account.newest_entry};
+}
+
 std::optional<WindowState> state_of(const LedgerState& state, WindowNumber window) {
   if (window == 0 || window > state.open_window()) return std::nullopt;
   if (window == state.open_window()) return WindowState::open;
@@ -32,7 +36,7 @@ ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadBalance
   if (!state.accounts().has(read.account)) return DeclinedRead{Verdict::invalid};
   const AccountRow account = state.accounts()[read.account];
   if (account.member != asker) return DeclinedRead{Verdict::forbidden};
-  return BalanceReading{account.balance, account.reserved, account.state, account.newest_entry};
+  return reading_of(account);
 }
 
 ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadMember& /*read*/) {
@@ -98,6 +102,14 @@ std::optional<MembersReport> report_on(const LedgerState& state, const ShowMembe
                               member.accounts, member.holds, member.returns,
                               row ? std::optional(listing_in(*row)) : std::nullopt});
   }
+  return report;
+}
+
+std::optional<BalancesReport> report_on(const LedgerState& state, const ShowBalances& query) {
+  BalancesReport report;
+  for (u64 index = query.first_account;
+       index < state.accounts().size() && report.balances.size() < BalancesReport::max_balances; ++index)
+    report.balances.push_back(reading_of(state.accounts().rows[index]));
   return report;
 }
 

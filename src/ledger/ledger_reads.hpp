@@ -15,6 +15,7 @@ std::optional<MemberReading> report_on(const LedgerState& state, const ShowMembe
 std::optional<GatewayReport> report_on(const LedgerState& state, const ShowGateway& query);
 std::optional<GatewayReport> report_on(const LedgerState& state, const FindKey& query);
 std::optional<MembersReport> report_on(const LedgerState& state, const ShowMembers& query);
+std::optional<BalancesReport> report_on(const LedgerState& state, const ShowBalances& query);
 
 // The member may pay in the book, and read it.
 bool may_use_book(const LedgerState& state, MemberIndex member, BookId book);

@@ -67,6 +67,8 @@ bool LedgerReplay::redo(const Entry& entry) {
     case EntryType::window:
     case EntryType::window_closed:
       return writer_.close_window(writer_.state().open_window()) == Disposition::executed;
+    case EntryType::delegation:
+      return writer_.delegate(std::get<tail::Delegated>(entry.tail).delegation) == Disposition::executed;
     case EntryType::suspension:
       return redo_suspension(entry);
     case EntryType::revocation:

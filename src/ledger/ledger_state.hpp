@@ -69,6 +69,7 @@ class LedgerState {
   const ListingTable& directory() const { return directory_; }
   const RightsTable& keys() const { return keys_; }
   const IndexedTable<HoldTermsRow>& hold_terms() const { return hold_terms_; }
+  const Delegation& delegation() const { return delegation_; }
 
   bool is_offer(Position hold) const { return hold_terms_.find(hold).value_or(HoldTermsRow{}).is_offer; }
   u64 open_offers(MemberIndex payer, MemberIndex payee) const;
@@ -122,6 +123,7 @@ class LedgerState {
 
   LedgerCounters counters_;
   Numbering positions_;
+  Delegation delegation_;
   AccountTable accounts_;
   // Few, and written by nearly every entry. So they are plain rows, which a snapshot encodes.
   std::vector<MemberRow> members_;

@@ -204,6 +204,8 @@ class LedgerState::Applier {
 
   void operator()(const tail::Listed& tail) { state_.directory_.set(first_index(), tail.listing, position_); }
 
+  void operator()(const tail::Delegated& tail) { state_.delegation_ = tail.delegation; }
+
  private:
   MemberIndex first_index() const { return state_.member_indexes_.at(*entry_.first_member); }
   MemberRow& first_member() const { return state_.members_[first_index()]; }

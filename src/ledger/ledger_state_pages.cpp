@@ -7,10 +7,13 @@
 namespace keelhold {
 namespace {
 
-struct MemberTableSizes {
+struct LaterContents {
   u64 listings = 0;
   u64 keys = 0;
   u64 hold_terms = 0;
+  Delegation delegation;
+
+  bool operator==(const LaterContents&) const = default;
 };
 
 // The first page. The tables follow in the order of share_into(), each from a fresh page.
@@ -28,7 +31,7 @@ struct Contents {
   u64 stopped_keys = 0;
   Numbering positions;
   Numbering account_numbers;
-  Appended<MemberTableSizes> member_tables;  // once one has a row, which takes version 3
+  Appended<LaterContents> later;  // once it is not empty, which takes version 3
 };
 
 // Far beyond any real count, and far enough from the end of the range that nothing overflows.
@@ -87,10 +90,13 @@ Expected<LedgerState> LedgerState::restore(UnreadPages& unread, const IndexSeed&
       restore_into(state.ring_, contents->calls, unread, CallRing::Shape{contents->ring_capacity, seed}));
   KEELHOLD_TRY(restore_into(state.former_keys_, contents->former_keys, unread));
   KEELHOLD_TRY(restore_into(state.stopped_keys_, contents->stopped_keys, unread));
-  const MemberTableSizes sizes = contents->member_tables.value.value_or(MemberTableSizes{});
-  KEELHOLD_TRY(restore_into(state.directory_, sizes.listings, unread, members.size()));
-  KEELHOLD_TRY(restore_into(state.keys_, sizes.keys, unread));
-  KEELHOLD_TRY(restore_into(state.hold_terms_, sizes.hold_terms, unread, seed));
+  const LaterContents later = contents->later.value.value_or(LaterContents{});
+  state.delegation_ = later.delegation;
+  if (later.delegation != Delegation{} && (!later.delegation.is_well_formed() || state.counters_.version < 3))
+    return failure("the snapshot has an impossible delegation");
+  KEELHOLD_TRY(restore_into(state.directory_, later.listings, unread, members.size()));
+  KEELHOLD_TRY(restore_into(state.keys_, later.keys, unread));
+  KEELHOLD_TRY(restore_into(state.hold_terms_, later.hold_terms, unread, seed));
   KEELHOLD_TRY(state.index_keys());
   KEELHOLD_TRY(state.check_accounts());
   KEELHOLD_TRY(state.check_holds());
@@ -101,9 +107,9 @@ Expected<LedgerState> LedgerState::restore(UnreadPages& unread, const IndexSeed&
 }
 
 void LedgerState::share_into(Snapshot& snapshot) {
-  Appended<MemberTableSizes> member_tables;
-  if (directory_.size() + keys_.size() > 0)
-    member_tables.value = {directory_.size(), keys_.size(), hold_terms_.size()};
+  Appended<LaterContents> later{
+      LaterContents{directory_.size(), keys_.size(), hold_terms_.size(), delegation_}};
+  if (later.value == LaterContents{}) later.value.reset();
   snapshot.push_back(std::make_shared<const Bytes>(encode(Contents{.counters = counters_,
                                                                    .accounts = accounts_.size(),
                                                                    .members = members_.size(),
@@ -117,7 +123,7 @@ void LedgerState::share_into(Snapshot& snapshot) {
                                                                    .stopped_keys = stopped_keys_.size(),
                                                                    .positions = positions_,
                                                                    .account_numbers = accounts_.numbers,
-                                                                   .member_tables = member_tables})));
+                                                                   .later = later})));
   accounts_.rows.share_into(snapshot);
   TableOf<MemberRow> members;
   for (const MemberRow& row : members_) members.push_back(row);

@@ -108,6 +108,17 @@ Expected<SignedWardenList> load_warden_list(const std::filesystem::path& directo
   return wardens;
 }
 
+Expected<SignedAddressList> load_address_list(const std::filesystem::path& directory) {
+  const std::filesystem::path file = directory / address_list_name;
+  if (access(file.c_str(), F_OK) != 0) return SignedAddressList{};
+  const auto bytes = load_file(file, SignedAddressList::max_bytes);
+  KEELHOLD_TRY(bytes);
+  auto addresses = decode<SignedAddressList>(*bytes);
+  if (!addresses)
+    return failure("{} is not a list of addresses: copy it here again, or remove it", file.string());
+  return addresses;
+}
+
 std::filesystem::path withdrawal_file(const std::filesystem::path& directory, const Digest& cluster) {
   return directory / fmt::format("withdrawn-{}.motion", to_hex(cluster));
 }
@@ -132,6 +143,12 @@ Expected<Cluster> load_cluster(const std::filesystem::path& genesis_file) {
   KEELHOLD_TRY(wardens);
   auto cluster = Cluster::from(std::move(*genesis), std::move(*wardens));
   if (!cluster) return failure("{}: {}", genesis_file.string(), cluster.error().message);
+  const auto addresses = load_address_list(genesis_file.parent_path());
+  KEELHOLD_TRY(addresses);
+  if (!cluster->learn(*addresses)) {
+    return failure("{} is not signed by this cluster's operators: copy it here again, or remove it",
+                   (genesis_file.parent_path() / address_list_name).string());
+  }
   return cluster;
 }
 

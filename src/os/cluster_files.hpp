@@ -31,6 +31,10 @@ inline constexpr const char* warden_list_name = "warden-list";
 // Empty if there is no such file. Its signatures are not checked.
 Expected<SignedWardenList> load_warden_list(const std::filesystem::path& directory);
 
+// Likewise, once the root has signed a list of addresses.
+inline constexpr const char* address_list_name = "address-list";
+Expected<SignedAddressList> load_address_list(const std::filesystem::path& directory);
+
 // While this file is beside a genesis file, load_cluster() refuses that cluster. Its signatures are checked
 // when it is put there: whoever could plant one could replace the genesis file as well.
 std::filesystem::path withdrawal_file(const std::filesystem::path& directory, const Digest& cluster);

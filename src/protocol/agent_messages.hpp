@@ -77,7 +77,7 @@ struct WardenRecord {
 
 struct AskState {};
 
-using ToAgent = std::variant<BayOrder, Relay, WardenRecord, AskState>;
+using ToAgent = std::variant<BayOrder, Relay, WardenRecord, AskState, SignedAddressList>;
 
 // What a process has cost, by the kernel's word. Nothing acts on it.
 struct Usage {
@@ -85,7 +85,7 @@ struct Usage {
   u64 resident_bytes = 0;
 };
 
-// A warden acts only on the disk's size and free space.
+// A warden acts only on the disk's size and free space, and on the list of addresses.
 struct HostReport {
   Time clock;
   u64 disk_bytes = 0;  // of the file system that holds the bays
@@ -101,6 +101,7 @@ struct HostReport {
   bool ignores_images = false;
   bool lacks_bbr = false;  // see check_congestion_control(); loopback loses nothing, so never there
   Release release;         // the agent's, and so its witness's
+  Since<5, u64> address_list;  // the number of the one that its processes' connections are held to
 };
 
 // Decides the order of a program's functions and data. Whoever has it and the approved image can make the

@@ -48,6 +48,7 @@ bool Batch::decode_from(codec::Reader& reader) {
 void Batch::note(const Request& request, std::size_t offset) {
   entries_.push_back({keelhold::request_digest(request), static_cast<u32>(offset)});
   operations_ += operation_count(request);
+  needs_version_3_ = needs_version_3_ || keelhold::needs_version_3(request);
 }
 
 Request Batch::request(std::size_t index) const {

@@ -73,6 +73,8 @@ class Batch : public BatchHeader {
   std::size_t bytes() const { return encoding_.size(); }
   std::size_t size() const { return entries_.size(); }
   u64 operations() const { return operations_; }
+  // Some request in it does.
+  bool needs_version_3() const { return needs_version_3_; }
 
   Request request(std::size_t index) const;
   // The same, reusing the memory of the request before. For going through a whole batch.
@@ -96,6 +98,7 @@ class Batch : public BatchHeader {
   Digest digest_{};
   std::vector<Entry> entries_;
   u64 operations_ = 0;
+  bool needs_version_3_ = false;
 };
 
 using SharedBatch = std::shared_ptr<const Batch>;

@@ -112,6 +112,7 @@ std::optional<CallOperation> operation_of(const Entry& entry) {
     case EntryType::version:
     case EntryType::recovery:
     case EntryType::listing:
+    case EntryType::delegation:
       break;
   }
   return std::nullopt;

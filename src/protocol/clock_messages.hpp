@@ -8,6 +8,7 @@ namespace keelhold {
 
 struct ClockQuery {
   u64 nonce = 0;
+  Since<5, u64> address_list;  // the number of the asker's
 };
 
 struct ClockReading {
@@ -22,6 +23,7 @@ struct ClockReading {
   // The sender's replica hosts that the genesis file does not name. Nothing else could tell of them while no
   // two processes are linked.
   std::vector<HostAddresses> added_hosts;
+  Since<5, SignedAddressList> addresses;  // if the sender has a newer list than the asker
 };
 
 using ClockMessage = std::variant<ClockQuery, ClockReading>;

@@ -4,6 +4,7 @@
 
 #include "base/hash.hpp"
 #include "base/signature.hpp"
+#include "protocol/delegation.hpp"
 #include "protocol/members.hpp"
 #include "protocol/verdict.hpp"
 
@@ -15,12 +16,13 @@ enum class Disposition : u8 {
   executed,
   known,         // the call's key has entries already: fetch them, and compare them with the call
   behind,        // `read_to` is not among the ids that the ledger remembers: read on, and look again
-  not_admitted,  // another key, a revoked gateway, an earlier admission, another member's book, or no right
+  not_admitted,  // another key, a revoked gateway, an earlier admission, another member's book, no right, or
+                 // another delegation than the one in force
   malformed,     // the body breaks a rule of read_body()
   too_early,     // it needs a later version, serial or window, or a window to be settled first
   decided_earlier,  // its serial is spent
-  already,          // its target is stopped, or its window closed
-  undone,           // its target has been resumed or admitted since it was signed
+  already,          // its target is stopped, its window closed, or the delegation in force
+  undone,           // its target has been resumed or admitted since it was signed; a delegation is outdated
   invalid,          // its target is unknown
   deferred,         // holds that are due still reserve money, until a later block: send it again
 };
@@ -201,14 +203,27 @@ struct MembersReport {
   bool operator==(const MembersReport&) const = default;
 };
 
-// For a numbered, a stop or a clerk's command. A handover's has only a disposition and a position.
+struct BalancesReport {
+  static constexpr std::size_t max_balances = 4096;
+
+  std::vector<BalanceReading> balances;  // from ShowBalances::first_account on
+
+  bool operator==(const BalancesReport&) const = default;
+};
+
+// For a numbered, a stop or a clerk's command, or a delegation. A handover's has only a disposition and a
+// position.
 struct OperatorResult {
   Disposition disposition = Disposition::executed;
   Verdict verdict = Verdict::ok;  // if it was executed
   Position position = 0;          // of its entry; if it wrote none, the next
   u64 next_serial = 0;
   AccountId first_account = 0;  // of an `ok` opening
-  std::variant<std::monostate, WindowReport, MemberReading, GatewayReport, MembersReport> report;
+  // The delegation in force, if there is one, comes with `decided_earlier` and `not_admitted`, and in answer
+  // to a delegation.
+  std::variant<std::monostate, WindowReport, MemberReading, GatewayReport, MembersReport, Delegation,
+               BalancesReport>
+      report;
 
   bool operator==(const OperatorResult&) const = default;
 };

@@ -36,6 +36,7 @@ struct Grant {
   // For a replica, and filled in likewise: where the witness of each replica or vault host of the seat is
   // now.
   std::vector<WitnessContact> witness_contacts;
+  Since<5, SignedAddressList> addresses;  // likewise, for the process to show to gateways
 };
 
 // A handover is near: send the gateways away, a few at a time. Zero calls that off.

@@ -50,6 +50,9 @@ struct RegistryPage {
 struct RegistryIndex {
   Height height;
   std::vector<Digest> pages;
+  // The ledger's, which say what operators may send, and who they are.
+  Since<5, LedgerVersion> version;
+  Since<5, Delegation> delegation;
 };
 
 struct FetchRegistryPage {

@@ -196,8 +196,10 @@ struct BriefAnswer {
   std::shared_ptr<const BriefAttestation> attested;
 };
 
-using FromDoor =
-    std::variant<Greeting, Answer, Refusal, DoorStanding, Entries, JournalRun, PageReply, BriefAnswer>;
+// A door that has a list of addresses sends it before its first greeting, so that a caller which was looking
+// for another seat learns where that is.
+using FromDoor = std::variant<Greeting, Answer, Refusal, DoorStanding, Entries, JournalRun, PageReply,
+                              BriefAnswer, SignedAddressList>;
 
 // "Not from here, not now."
 FromDoor empty_reply_to(const HistoryQuery& query);

@@ -55,11 +55,11 @@ bool read_tail(u8 type, ByteView stored, EntryTail& tail) {
 
 std::string_view to_string(EntryType type) {
   constexpr auto names = std::to_array<std::string_view>(
-      {"transfer",       "hold",       "capture",       "void",         "expiry",
-       "return",         "opening",    "account_state", "cancellation", "void_ids",
-       "funding",        "defunding",  "admission",     "revocation",   "member_added",
-       "limits",         "suspension", "resumption",    "window",       "window_closed",
-       "window_settled", "set_time",   "version",       "recovery",     "listing"});
+      {"transfer",  "hold",          "capture",        "void",     "expiry",     "return",
+       "opening",   "account_state", "cancellation",   "void_ids", "funding",    "defunding",
+       "admission", "revocation",    "member_added",   "limits",   "suspension", "resumption",
+       "window",    "window_closed", "window_settled", "set_time", "version",    "recovery",
+       "listing",   "delegation"});
   static_assert(names.size() == std::variant_size_v<EntryTail>);
   return names[static_cast<std::size_t>(type)];
 }
@@ -81,6 +81,7 @@ bool Entry::needs_version_3() const {
                         [](const tail::Defunding& kind) { return kind.named_member.has_value(); },
                         [](const tail::Admission& kind) { return kind.rights || !kind.sharers.empty(); },
                         [](const tail::Listed& /*kind*/) { return true; },
+                        [](const tail::Delegated& /*kind*/) { return true; },
                         [](const auto& /*other*/) { return false; },
                     },
                     tail);
@@ -89,7 +90,7 @@ bool Entry::needs_version_3() const {
 bool Entry::moves_money() const {
   constexpr std::array moving{EntryType::transfer, EntryType::capture, EntryType::return_payment,
                               EntryType::funding, EntryType::defunding};
-  static_assert(highest(EntryType{}) == EntryType::listing, "does the new type move money?");
+  static_assert(highest(EntryType{}) == EntryType::delegation, "does the new type move money?");
   return verdict == Verdict::ok && std::ranges::find(moving, type()) != moving.end();
 }
 

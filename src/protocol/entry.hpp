@@ -3,6 +3,7 @@
 // What a format 3 entry means. docs/auditor/entries.md says which fields each type uses.
 
 #include "base/signature.hpp"
+#include "protocol/delegation.hpp"
 #include "protocol/entry_format.hpp"
 #include "protocol/members.hpp"
 #include "protocol/verdict.hpp"
@@ -36,9 +37,10 @@ enum class EntryType : u8 {
   version,
   recovery,
   listing,
+  delegation,
 };
 constexpr EntryType highest(EntryType /*type*/) {
-  return EntryType::listing;
+  return EntryType::delegation;
 }
 
 // As the feed names it.
@@ -208,6 +210,13 @@ struct Listed {
   bool operator==(const Listed&) const = default;
 };
 
+// It has no serial, and is always `ok`.
+struct Delegated {
+  Delegation delegation;
+
+  bool operator==(const Delegated&) const = default;
+};
+
 }  // namespace tail
 
 // In the order of EntryType. Visit it with one overload for each alternative, or switch on the type with no
@@ -217,7 +226,7 @@ using EntryTail =
                  tail::Opening, tail::State, tail::Cancellation, tail::VoidIds, tail::Funding,
                  tail::Defunding, tail::Admission, tail::Revocation, tail::MemberAdded, tail::Limits,
                  tail::Suspension, tail::Resumption, tail::Window, tail::WindowClosed, tail::WindowSettled,
-                 tail::SetTime, tail::Version, tail::Recovery, tail::Listed>;
+                 tail::SetTime, tail::Version, tail::Recovery, tail::Listed, tail::Delegated>;
 static_assert(std::variant_size_v<EntryTail> == static_cast<std::size_t>(highest(EntryType{})) + 1);
 
 // One leaf of the journal's Merkle tree. Its index there is its position, until a recovery makes those leap.

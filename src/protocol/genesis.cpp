@@ -119,6 +119,20 @@ Cluster Cluster::with_host(Seat seat, const HostAddresses& addresses, bool is_do
   return std::move(*this);
 }
 
+bool Cluster::learn(const SignedAddressList& addresses) {
+  if (!keelhold::learn(*this, addresses_, addresses)) return false;
+  const auto add = [](std::vector<HostAddresses>& known, const std::vector<HostAddresses>& listed) {
+    for (const HostAddresses& host : listed) {
+      if (std::ranges::count(known, host) == 0) known.push_back(host);
+    }
+  };
+  for (std::size_t seat = 0; seat < addresses_.list.seats.size(); ++seat) {
+    add(hosts_[seat].replica_hosts, addresses_.list.seats[seat].replica_hosts);
+    add(hosts_[seat].door_hosts, addresses_.list.seats[seat].door_hosts);
+  }
+  return true;
+}
+
 Signature Cluster::sign(const SigningKey& key, const Digest& subject) const {
   return key.sign(signed_bytes(subject));
 }

@@ -2,32 +2,15 @@
 
 #include "base/hash.hpp"
 #include "base/ids.hpp"
-#include "base/ip_address.hpp"
 #include "base/signature.hpp"
 #include "base/time.hpp"
+#include "protocol/addresses.hpp"
 #include "protocol/clearing.hpp"
 #include "protocol/numbering.hpp"
 #include "protocol/thresholds.hpp"
 #include "protocol/wardens.hpp"
 
 namespace keelhold {
-
-struct Address {
-  IpAddress ip;
-  u16 port = 0;
-
-  auto operator<=>(const Address&) const = default;
-};
-
-std::string to_string(const Address& address);
-
-// Where a replica, a door or a vault listens when it runs on one host.
-struct HostAddresses {
-  Address peers;
-  Address door;  // unused by a vault
-
-  auto operator<=>(const HostAddresses&) const = default;
-};
 
 // A replica host that the genesis file does not name, by the word of its seat's warden. It only says where to
 // look: whoever answers there must show a lease.
@@ -191,6 +174,13 @@ class Cluster : public Thresholds {
   const SeatCharter& hosts_of(Seat seat) const { return hosts_.at(seat); }
   // The same, but the seat also has a replica host, or a door's bay, at these addresses.
   Cluster with_host(Seat seat, const HostAddresses& addresses, bool is_door) &&;
+  // The newest list that was known at the start. Clients try its hosts first, and learn of later lists.
+  const SignedAddressList& addresses() const { return addresses_; }
+  // False if the list is newer, and not authentic.
+  bool learn(const SignedAddressList& addresses);
+  // Addresses at which a client was told to look for a door, of whichever seat.
+  const std::vector<Address>& given_doors() const { return given_doors_; }
+  void give_doors(std::vector<Address> doors) { given_doors_ = std::move(doors); }
 
   const Thresholds& thresholds() const { return *this; }
   u64 segment_entries() const { return u64{1} << genesis_.segment_bits; }
@@ -222,6 +212,8 @@ class Cluster : public Thresholds {
   Digest id_;
   std::vector<SeatCharter> hosts_;
   SignedWardenList wardens_;
+  SignedAddressList addresses_;
+  std::vector<Address> given_doors_;
   u64 remembered_calls_ = limits::remembered_calls;
   LedgerVersion opening_version_ = first_ledger_version;
 };

@@ -13,6 +13,10 @@ bool needs_version_3(const NumberedAction& action) {
          std::holds_alternative<FundMember>(action);
 }
 
+bool is_for_root(const NumberedAction& action) {
+  return std::holds_alternative<RaiseVersion>(action);
+}
+
 std::optional<NumberedAction> read_action(ByteView action, LedgerVersion version) {
   auto decoded = decode<NumberedAction>(action);
   if (!decoded || (version < 3 && needs_version_3(*decoded))) return std::nullopt;

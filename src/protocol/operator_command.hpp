@@ -5,9 +5,12 @@
 //   numbered   m of n operators, and the next serial
 //   stop       m of n operators, and no serial, so that it can be signed in advance
 //   clerk's    the clerk's key alone, or one operator's
+//
+// Once a Delegation is in force, its officers and its clerk take their places, and each command names it.
 
 #include "base/hash.hpp"
 #include "base/signature.hpp"
+#include "protocol/delegation.hpp"
 #include "protocol/members.hpp"
 
 namespace keelhold {
@@ -119,6 +122,9 @@ using NumberedAction = std::variant<OpenAccounts, FundAccount, AdmitGateway, Rev
 // Nothing if it does not decode, as a ledger of that version sees it.
 std::optional<NumberedAction> read_action(ByteView action, LedgerVersion version);
 bool needs_version_3(const NumberedAction& action);
+// The root gives it, and never officers. With it, a thief of their keys could keep its dismissal from
+// executing.
+bool is_for_root(const NumberedAction& action);
 
 // Of either kind. `stop` is no_position for a gateway that was never stopped.
 NumberedAction admission_after(Position stop, const AdmitGateway& admission);
@@ -175,7 +181,13 @@ struct ShowMembers {
   u32 first_member = 0;  // as in ShowWindow
 };
 
-using ClerkAction = std::variant<CloseWindow, ShowWindow, ShowMember, ShowGateway, FindKey, ShowMembers>;
+// Likewise. It is for audits, and shows nothing that the journal does not.
+struct ShowBalances {
+  u64 first_account = 0;  // counted in the order in which they were opened
+};
+
+using ClerkAction =
+    std::variant<CloseWindow, ShowWindow, ShowMember, ShowGateway, FindKey, ShowMembers, ShowBalances>;
 
 // In each command the action travels as its encoding, so that doors and replicas can order one from a later
 // release. Its first byte says which it is, and so which version of the ledger it needs.
@@ -202,6 +214,14 @@ struct ClerkCommand {
   PublicKey key{};
   Nonce nonce{};  // fresh, so that no old result can answer this command
   Bytes action;
+};
+
+// Needs version 3. It executes only while this very delegation is in force.
+struct DelegatedCommand {
+  static constexpr std::string_view domain = "keelhold/delegated-command";
+
+  Delegation under;
+  std::variant<NumberedCommand, StopCommand, ClerkCommand> command;
 };
 
 inline NumberedCommand numbered_command(u64 serial, const NumberedAction& action) {

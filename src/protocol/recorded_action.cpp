@@ -27,6 +27,7 @@ std::optional<NumberedAction> recorded_action(const Entry& entry) {
     case EntryType::window:
     case EntryType::window_closed:
     case EntryType::recovery:
+    case EntryType::delegation:
       break;
     case EntryType::revocation:
       return RevokeGateway{std::get<tail::Revocation>(entry.tail).gateway};

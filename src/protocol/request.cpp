@@ -16,6 +16,14 @@ struct Submission {
   Nonce nonce{};
 };
 
+bool is_signed_by_enough(const Cluster& cluster, const std::vector<PublicKey>& keys, u16 threshold,
+                         const Digest& subject, const std::vector<OperatorSignature>& signatures) {
+  return signatures.size() >= threshold && is_increasing(signatures, &OperatorSignature::index) &&
+         std::ranges::all_of(signatures, [&](const OperatorSignature& one) {
+           return one.index < keys.size() && cluster.verify(keys[one.index], subject, one.signature);
+         });
+}
+
 bool is_signed(const Cluster& cluster, const GatewayRequest& request) {
   return is_within_limits(cluster, request) &&
          cluster.verify(request.command.key, digest_of(request.command), request.signature);
@@ -33,7 +41,8 @@ bool is_signed(const Cluster& cluster, const StopRequest& request) {
 }
 
 bool is_signed(const Cluster& cluster, const ClerkRequest& request) {
-  return request.command.action.size() <= limits::action_bytes && is_operator(cluster, request.command.key) &&
+  return request.command.action.size() <= limits::action_bytes &&
+         is_operator(cluster, {}, request.command.key) &&
          cluster.verify(request.command.key, digest_of(request.command), request.signature);
 }
 
@@ -44,20 +53,75 @@ bool is_signed(const Cluster& cluster, const HandoverRequest& request) {
          cluster.verify(warden.key, digest_of(request.order), request.signature);
 }
 
+bool is_signed(const Cluster& cluster, const DelegationRequest& request) {
+  return request.command.is_well_formed() &&
+         is_signed_by_operators(cluster, digest_of(request.command), request.signatures);
+}
+
+bool is_signed(const Cluster& cluster, const DelegatedRequest& request) {
+  const auto& [under, command] = request.command;
+  const std::size_t action_bytes = std::visit([](const auto& kind) { return kind.action.size(); }, command);
+  if (!under.is_well_formed() || action_bytes > limits::action_bytes) return false;
+  const Digest subject = digest_of(request.command);
+  if (const auto* clerks = std::get_if<ClerkCommand>(&command))
+    return under.names(clerks->key) &&
+           is_signed_by_enough(cluster, {clerks->key}, 1, subject, request.signatures);
+  return is_signed_by_enough(cluster, under.officers, under.threshold, subject, request.signatures);
+}
+
+template <class Plain>
+const decltype(Plain::command)* command_in(const Request& request) {
+  if (const auto* plain = std::get_if<Plain>(&request)) return &plain->command;
+  const auto* delegated = std::get_if<DelegatedRequest>(&request);
+  return delegated != nullptr ? std::get_if<decltype(Plain::command)>(&delegated->command.command) : nullptr;
+}
+
 }  // namespace
 
 bool is_signed_by_operators(const Cluster& cluster, const Digest& subject,
                             const std::vector<OperatorSignature>& signatures) {
   const Genesis& genesis = cluster.genesis();
-  return signatures.size() >= genesis.operator_threshold &&
-         is_increasing(signatures, &OperatorSignature::index) &&
-         std::ranges::all_of(signatures, [&](const OperatorSignature& one) {
-           return one.index < genesis.operators.size() &&
-                  cluster.verify(genesis.operators[one.index], subject, one.signature);
-         });
+  return is_signed_by_enough(cluster, genesis.operators, genesis.operator_threshold, subject, signatures);
 }
 
-bool is_operator(const Cluster& cluster, const PublicKey& key) {
+Delegation staff_under(const Genesis& genesis, const Delegation& in_force) {
+  if (in_force.number > 0) return in_force;
+  return {0, genesis.operators, genesis.operator_threshold, genesis.clerk};
+}
+
+bool needs_version_3(const Request& request) {
+  return std::holds_alternative<DelegationRequest>(request) ||
+         std::holds_alternative<DelegatedRequest>(request);
+}
+
+const NumberedCommand* numbered_in(const Request& request) {
+  return command_in<NumberedRequest>(request);
+}
+
+const StopCommand* stop_in(const Request& request) {
+  return command_in<StopRequest>(request);
+}
+
+const ClerkCommand* clerks_in(const Request& request) {
+  return command_in<ClerkRequest>(request);
+}
+
+const Delegation& delegation_of(const Request& request) {
+  static const Delegation none;
+  const auto* delegated = std::get_if<DelegatedRequest>(&request);
+  return delegated != nullptr ? delegated->command.under : none;
+}
+
+Request sign_as_clerk(const Cluster& cluster, const Delegation& in_force, const SigningKey& key,
+                      const Nonce& nonce, const ClerkAction& action) {
+  const ClerkCommand command = clerk_command(key.public_key(), nonce, action);
+  if (in_force.number == 0) return ClerkRequest{command, cluster.sign(key, digest_of(command))};
+  const DelegatedCommand delegated{in_force, command};
+  return DelegatedRequest{delegated, {{0, cluster.sign(key, digest_of(delegated))}}};
+}
+
+bool is_operator(const Cluster& cluster, const Delegation& in_force, const PublicKey& key) {
+  if (in_force.number > 0) return in_force.names(key);
   return key == cluster.genesis().clerk || std::ranges::count(cluster.genesis().operators, key) > 0;
 }
 
@@ -71,16 +135,15 @@ Nonce draw_nonce(Runtime& runtime) {
 }
 
 Digest request_digest(const Request& request) {
-  return std::visit(Overloaded{[](const GatewayRequest& kind) { return digest_of(kind.command); },
-                               [](const NumberedRequest& kind) {
-                                 return digest_of(Submission{kind.command.digest(), kind.nonce});
-                               },
-                               [](const HandoverRequest& kind) { return digest_of(kind.order); },
-                               [](const StopRequest& kind) {
-                                 return digest_of(Submission{digest_of(kind.command), kind.nonce});
-                               },
-                               [](const ClerkRequest& kind) { return digest_of(kind.command); }},
-                    request);
+  return std::visit(
+      Overloaded{[](const GatewayRequest& kind) { return digest_of(kind.command); },
+                 [](const NumberedRequest& kind) {
+                   return digest_of(Submission{kind.command.digest(), kind.nonce});
+                 },
+                 [](const HandoverRequest& kind) { return digest_of(kind.order); },
+                 [](const ClerkRequest& kind) { return digest_of(kind.command); },
+                 [](const auto& kind) { return digest_of(Submission{digest_of(kind.command), kind.nonce}); }},
+      request);
 }
 
 bool is_authentic(const Cluster& cluster, const Request& request) {
@@ -91,7 +154,7 @@ std::size_t operation_count(const Request& request) {
   if (const auto* from_gateway = std::get_if<GatewayRequest>(&request))
     return from_gateway->command.operations;
   // Closing a window writes an entry for each member, and showing one answers with up to 172 KB.
-  return std::holds_alternative<ClerkRequest>(request) ? limits::operations_per_request : 1;
+  return clerks_in(request) != nullptr ? limits::operations_per_request : 1;
 }
 
 }  // namespace keelhold

@@ -37,11 +37,31 @@ struct StopRequest {
 
 struct ClerkRequest {
   ClerkCommand command;
-  Signature signature{};  // of digest_of(command), by the command's key, which must pass is_operator()
+  Signature signature{};  // of digest_of(command), by the command's key, which the genesis file must name
 };
 
-// An operator's key or the clerk's: it may read the whole journal, and submit operators' commands.
-bool is_operator(const Cluster& cluster, const PublicKey& key);
+// The next two need version 3: see needs_version_3().
+
+// It takes no serial, or a thief of the officers' keys could hold it off by spending them.
+struct DelegationRequest {
+  Delegation command;
+  std::vector<OperatorSignature> signatures;  // the root's, of digest_of(command), by increasing index
+  Nonce nonce{};                              // as in a NumberedRequest
+};
+
+// Like a gateway's request it brings its own keys, so anybody can make an authentic one. The ledger decides.
+struct DelegatedRequest {
+  DelegatedCommand command;
+  // Of digest_of(command), by increasing index into its officers. A clerk's command has one, with index 0, by
+  // its own key, which the delegation must name.
+  std::vector<OperatorSignature> signatures;
+  Nonce nonce{};  // as in a NumberedRequest
+};
+
+// Those who sign and carry orders while `in_force` is: itself, or if it is none, the genesis file's keys.
+Delegation staff_under(const Genesis& genesis, const Delegation& in_force);
+// One of those: it may read the whole journal, and submit operators' commands.
+bool is_operator(const Cluster& cluster, const Delegation& in_force, const PublicKey& key);
 
 // A read of the ledger, for operators' tools and wardens. The result has the next serial. Its block was
 // decided after the nonce was drawn, so that block's header covers all that had been executed by then.
@@ -70,7 +90,23 @@ struct HandoverRequest {
   SignedWardenList wardens;  // names that warden
 };
 
-using Request = std::variant<GatewayRequest, NumberedRequest, HandoverRequest, StopRequest, ClerkRequest>;
+using Request = std::variant<GatewayRequest, NumberedRequest, HandoverRequest, StopRequest, ClerkRequest,
+                             DelegationRequest, DelegatedRequest>;
+
+// An earlier release cannot decode it. So until the ledger's version is 3, no door takes it, and no replica
+// takes a batch that has it.
+bool needs_version_3(const Request& request);
+
+// Null unless the request has a command of that kind, under a delegation or under none.
+const NumberedCommand* numbered_in(const Request& request);
+const StopCommand* stop_in(const Request& request);
+const ClerkCommand* clerks_in(const Request& request);
+// The one that it is given under, which may be none.
+const Delegation& delegation_of(const Request& request);
+
+// `key` is one that passes is_operator().
+Request sign_as_clerk(const Cluster& cluster, const Delegation& in_force, const SigningKey& key,
+                      const Nonce& nonce, const ClerkAction& action);
 
 // What a result names. It is also what is signed, except that operators sign a command without a nonce.
 Digest request_digest(const Request& request);

@@ -77,6 +77,8 @@ void CommitPipeline::announce_state() {
 }
 
 void CommitPipeline::on_batch(const Lease& writer, const OrderingMessage& batch) {
+  // A replica that is only behind is sent it again, as if it had been lost.
+  if (std::get<SharedBatch>(batch)->needs_version_3() && (!state_ || state_->ledger_version() < 3)) return;
   tracer_.on_arrival(writer, *std::get<SharedBatch>(batch), process_.now());
   epochs_.on_message(writer, batch);
 }

@@ -96,7 +96,10 @@ void DoorFeed::on_executed(Execution& execution, LaneTimes times, const Executor
   for (const GatewayId gateway : execution.gateways_named) {
     if (gateway / gateways_per_page < pages_.size()) pages_[gateway / gateways_per_page].reset();
   }
-  if (execution.gateways_named.empty() || !is_recent) return;
+  const std::pair operators(state.ledger_version(), state.delegation().number);
+  const bool has_news =
+      std::exchange(operators_told_, operators) != operators || !execution.gateways_named.empty();
+  if (!has_news || !is_recent) return;
   if (const auto all = doors(); !all.empty()) links_.send(all, registry_index(state));
 }
 
@@ -126,7 +129,7 @@ void DoorFeed::send_results(Execution& execution, LaneTimes times, const Chain& 
 
 RegistryIndex DoorFeed::registry_index(const Executor& state) {
   pages_.resize((state.gateway_count() + gateways_per_page - 1) / gateways_per_page);
-  RegistryIndex index{state.height()};
+  RegistryIndex index{state.height(), {}, {state.ledger_version()}, {state.delegation()}};
   for (u32 number = 0; number < pages_.size(); ++number) {
     if (!pages_[number]) pages_[number] = digest_of(page_of(number, state));
     index.pages.push_back(*pages_[number]);

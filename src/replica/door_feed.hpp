@@ -54,6 +54,7 @@ class DoorFeed {
   Time executed_at_;
   Time repeated_at_;
   SignedWardenList wardens_told_;
+  std::pair<LedgerVersion, u64> operators_told_{first_ledger_version, 0};  // with the delegation's number
   bool have_doors_changed_ = false;
   bool is_full_ = false;
 };

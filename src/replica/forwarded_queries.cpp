@@ -76,7 +76,7 @@ bool is_about_own(const HistoryQuery& query, MemberId member, const Ledger& ledg
 // Nothing unless the key that is said to ask may ask this.
 std::optional<InstitutionId> ForwardedQueries::institution_of(const Item& item, const Executor& state) const {
   const auto gateway = gateway_of(item.query);
-  if (!gateway && is_operator(cluster_, item.asker)) return operators;
+  if (!gateway && is_operator(cluster_, state.delegation(), item.asker)) return operators;
   if (!gateway) {
     // A warden needs one entry's path before each wipe.
     for (Seat seat = 0; seat < cluster_.seats() && std::get<ReadJournal>(item.query).count == 1; ++seat) {

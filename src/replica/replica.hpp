@@ -51,6 +51,8 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
   ReplicaReport report() const;
   // Null until it has a state.
   const Chain* chain() const { return state() != nullptr ? &state()->chain() : nullptr; }
+  // Likewise.
+  const Delegation* delegation() const { return state() != nullptr ? &state()->delegation() : nullptr; }
 
  private:
   using Peer = ReplicaPeers::Peer;

@@ -5,8 +5,9 @@
 
 namespace keelhold {
 
-bool is_staff(const Cluster& cluster, const Lease& own, const PublicKey& key, ByteView hello) {
-  if (is_operator(cluster, key)) return true;
+bool is_staff(const Cluster& cluster, const Lease& own, const Delegation& in_force, const PublicKey& key,
+              ByteView hello) {
+  if (is_operator(cluster, in_force, key)) return true;
   Verifier verifier(cluster);
   verifier.learn(own.terms.wardens);
   const auto is_warden = [&] {

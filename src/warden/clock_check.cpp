@@ -64,8 +64,10 @@ void ClockCheck::on_query(Seat from, const PublicKey& key, const ClockQuery& que
   if (key != verifier_.warden(from).key || now < peers_[from].next_reply) return;
   peers_[from].next_reply = now + reply_interval;
   const bool is_provisional = !saved_ || now >= saved_counts_until_;
-  links_.send_to_warden(from, ClockReading{query.nonce, now, saved_.value_or(carried_), is_provisional,
-                                           peers_[seat_].added_hosts});
+  ClockReading reading{query.nonce, now, saved_.value_or(carried_), is_provisional,
+                       peers_[seat_].added_hosts};
+  if (query.address_list.value < addresses_.list.number) reading.addresses = {addresses_};
+  links_.send_to_warden(from, reading);
 }
 
 void ClockCheck::on_reading(Seat from, const PublicKey& key, const ClockReading& reading) {
@@ -79,6 +81,8 @@ void ClockCheck::on_reading(Seat from, const PublicKey& key, const ClockReading&
   const bool is_true = verifier_.learn(reading.wardens);
   allowance.spend(runtime_.now(), static_cast<int>(verifier_.checks() - checks_before) * cost_of_a_check);
   if (!is_true || key != verifier_.warden(from).key) return;
+  if (const SignedAddressList& shown = reading.addresses.value; !learn(shown))
+    allowance.spend(runtime_.now(), cluster_.genesis().operator_threshold * cost_of_a_check);
   // Each new address is dialled, so a faulty warden must not name ever new ones as fast as it likes.
   Peer& peer = peers_[from];
   peer.hosts_changed = std::min(peer.hosts_changed, runtime_.now());
@@ -101,7 +105,8 @@ Time ClockCheck::poll() {
   if (queries_.empty() || now >= queries_.back().asked + interval) {
     queries_.push_back({runtime_.random(), now});
     for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
-      if (seat != seat_) links_.send_to_warden(seat, ClockQuery{queries_.back().nonce});
+      if (seat != seat_)
+        links_.send_to_warden(seat, ClockQuery{queries_.back().nonce, {addresses_.list.number}});
     }
   }
   return queries_.back().asked + interval;

@@ -15,16 +15,17 @@ namespace keelhold {
 // Compares a warden's clock with the other wardens'.
 //
 // A warden whose clock is ahead would sign leases that come alive later, and one whose clock is behind would
-// believe keys whose leases have ended. So it signs, believes and wipes nothing unless the rest of a quorum agree with
-// its clock. Any will do, so wardens that are down or lie stop nothing. With f, the hostile ones alone
-// could confirm a wrong clock.
+// believe keys whose leases have ended. So it signs, believes and wipes nothing unless the rest of a quorum
+// agree with its clock. Any will do, so wardens that are down or lie stop nothing. With f, the hostile ones
+// alone could confirm a wrong clock.
 //
-// The same wardens make sure that its leases tell of every replaced warden. Each answers with the list of wardens
-// that it has saved, and counts only if this warden's leases carry that news. So once a quorum has saved
-// a replacement, no lease is signed without it.
+// The same wardens make sure that its leases tell of every replaced warden. Each answers with the list of
+// wardens that it has saved, and counts only if this warden's leases carry that news. So once a quorum has
+// saved a replacement, no lease is signed without it.
 //
-// They also say where their replica hosts are. So whoever gets a lease can be told where a quorum of seats is,
-// even if no address in the genesis file is still in use.
+// They also say where their replica hosts are. So whoever gets a lease can be told where a quorum of seats
+// is, even if no address in the genesis file is still in use. And they hand each other the newest list of
+// addresses.
 class ClockCheck {
  public:
   // How long a reading counts, from when it was asked for. The warden's time only goes forwards, so a step of
@@ -60,6 +61,9 @@ class ClockCheck {
   bool is_announced(Time now) const;
   // Of every seat, as its present warden last said.
   std::vector<AddedHost> added_hosts() const;
+  const SignedAddressList& addresses() const { return addresses_; }
+  // False if the list claims to be newer, and is not authentic.
+  bool learn(const SignedAddressList& addresses) { return keelhold::learn(cluster_, addresses_, addresses); }
 
   void describe(WardenStatus& status) const;
 
@@ -104,6 +108,7 @@ class ClockCheck {
   const SignedWardenList& carried_;
   std::optional<SignedWardenList> saved_;
   Time saved_counts_until_;
+  SignedAddressList addresses_ = cluster_.addresses();
   std::vector<Peer> peers_;    // by seat
   std::deque<Query> queries_;  // those whose readings would still count, oldest first
   // For checking the lists in readings, by the sender's key. Only wardens' keys get a link.

@@ -5,7 +5,7 @@ namespace {
 
 // Longer than it takes to replace a door that has crashed.
 constexpr Duration alarm_delay = 5s;
-// Before a door is moved back to an address in the genesis file, and between such attempts.
+// Before a door is moved to a published address, and between such attempts.
 constexpr Duration hidden_patience = 1s;
 constexpr Duration return_gap = 30s;
 // For the bay of a failed successor to be wiped.
@@ -50,7 +50,7 @@ bool DoorKeeper::serves(const DoorBay& bay) const {
 
 // By a gateway that knows no lease.
 bool DoorKeeper::is_found(const DoorBay& bay) const {
-  return !bay.disk.is_ordered_to<Wipe>() && serves(bay) && is_in_genesis(bay.disk.place);
+  return !bay.disk.is_ordered_to<Wipe>() && serves(bay) && is_published(bay.disk.place);
 }
 
 // Such as an earlier warden's doors leave. Nothing on a door host is worth keeping.
@@ -99,7 +99,7 @@ std::optional<HostId> DoorKeeper::host_to_return_to() const {
   }
   for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
     if (now < failed_to_serve_[host] + return_gap) continue;
-    if (const auto place = pool_.free_place(host, Role::door); place && is_in_genesis(*place)) return host;
+    if (const auto place = pool_.free_place(host, Role::door); place && is_published(*place)) return host;
   }
   return {};
 }
@@ -152,12 +152,12 @@ void DoorKeeper::start(u16 door) {
   const auto stays_found = [&](const DoorBay& bay) { return is_found(bay) && !bay.drain_ends; };
   const auto is_own = [&](const DoorBay& bay) { return bay.door == door && stays_found(bay); };
   const auto is_being_freed = [&](const DoorBay& bay) {
-    return is_in_genesis(bay.disk.place) &&
+    return is_published(bay.disk.place) &&
            (bay.disk.is_ordered_to<Wipe>() ? pool_.condition(bay.disk) == Condition::changing
                                            : bay.drain_ends.has_value());
   };
   const std::vector<DoorBay>& bays = state_.doors.bays;
-  if (!is_in_genesis(*place) && std::ranges::count_if(bays, stays_found) == 1 &&
+  if (!is_published(*place) && std::ranges::count_if(bays, stays_found) == 1 &&
       std::ranges::any_of(bays, is_own) && std::ranges::any_of(bays, is_being_freed))
     return;
   const Processes running = processes_of(door);
@@ -167,16 +167,17 @@ void DoorKeeper::start(u16 door) {
                   state_.doors.last_incarnation, health_[door]);
 }
 
-// Where this door has not failed, or did longest ago; then where the seat keeps a door at an address in the
-// genesis file; then not beside its predecessor; then on a new machine; then on the host with the fewest
-// doors; then on the oldest, so that none stays for ever. While it insists on moving, failures only decide
-// between hosts that are alike in the next two.
+// Where this door has not failed, or did longest ago; then at a published address, which without a list of
+// addresses only one door needs; then not beside its predecessor; then on a new machine; then on the host
+// with the fewest doors; then on the oldest, so that none stays for ever. While it insists on moving,
+// failures only decide between hosts that are alike in the next two.
 std::optional<Place> DoorKeeper::fresh_place(u16 door) const {
   std::optional<Place> best;
   std::tuple<std::ptrdiff_t, bool, bool, std::ptrdiff_t, bool, std::ptrdiff_t, std::optional<Time>> best_rank;
-  const bool another_is_found = std::ranges::any_of(state_.doors.bays, [&](const DoorBay& bay) {
-    return bay.door != door && is_found(bay) && processes_of(bay.door).back() == &bay;
-  });
+  const bool may_hide =
+      pool_.listed() == nullptr && std::ranges::any_of(state_.doors.bays, [&](const DoorBay& bay) {
+        return bay.door != door && is_found(bay) && processes_of(bay.door).back() == &bay;
+      });
   const std::vector<HostId>& failed_on = failed_on_[door];
   for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
     const std::optional<Place> place = pool_.free_place(host, Role::door);
@@ -186,10 +187,10 @@ std::optional<Place> DoorKeeper::fresh_place(u16 door) const {
     };
     const auto is_predecessor = [&](const DoorBay& bay) { return is_here(bay) && bay.door == door; };
     const std::ptrdiff_t failed_lately = failed_on.end() - std::ranges::find(failed_on, host);
-    const std::tuple rank(
-        insists_on_moving(door) ? 0 : failed_lately, !another_is_found && !is_in_genesis(*place),
-        std::ranges::any_of(state_.doors.bays, is_predecessor), failed_lately, pool_.is_stale(host),
-        std::ranges::count_if(state_.doors.bays, is_here), pool_.made(host));
+    const std::tuple rank(insists_on_moving(door) ? 0 : failed_lately, !may_hide && !is_published(*place),
+                          std::ranges::any_of(state_.doors.bays, is_predecessor), failed_lately,
+                          pool_.is_stale(host), std::ranges::count_if(state_.doors.bays, is_here),
+                          pool_.made(host));
     if (best && rank >= best_rank) continue;
     best = place;
     best_rank = rank;
@@ -223,7 +224,9 @@ void DoorKeeper::observe() {
 void DoorKeeper::describe(WardenStatus& status) const {
   const Time now = runtime_.now();
   if (now > last_unhidden_ + alarm_delay)
-    status.alarms.push_back({"doors_hidden", "no door serves at an address in the genesis file"});
+    status.alarms.push_back({"doors_hidden", pool_.listed() != nullptr
+                                                 ? "no door serves at an address in the list of addresses"
+                                                 : "no door serves at an address in the genesis file"});
   for (u16 door = 0; door < settings_.doors; ++door) {
     const Processes processes = processes_of(door);
     const auto alarm = [&](AlarmName name, std::string_view detail) {

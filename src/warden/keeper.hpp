@@ -42,10 +42,13 @@ class Keeper {
     return places;
   }
 
-  // A gateway that has nothing but the genesis file looks for the seat there.
-  bool is_in_genesis(Place place) const {
+  // A gateway that knows no lease looks for the seat there: by the list of addresses, or else the genesis
+  // file.
+  bool is_published(Place place) const {
     const Address door = settings_.hosts[place.host].addresses_of(place.bay).door;
-    return std::ranges::count(charter_.entry_hosts(), door, &HostAddresses::door) > 0;
+    const SeatAddresses* listed = pool_.listed();
+    return std::ranges::count(listed != nullptr ? listed->entry_hosts() : charter_.entry_hosts(), door,
+                              &HostAddresses::door) > 0;
   }
 
   const WardenSettings& settings_;

@@ -203,6 +203,11 @@ void Pool::discount_own_pause() {
   for (Host& host : hosts_) pauses_.discount(host.heard);
 }
 
+const SeatAddresses* Pool::listed() const {
+  const AddressList& list = clocks_.addresses().list;
+  return list.number > 0 ? &list.seats[settings_.seat] : nullptr;
+}
+
 bool Pool::is_silent(HostId host) const {
   return runtime_.now() - hosts_[host].heard > host_silence_limit;
 }
@@ -448,6 +453,7 @@ void Pool::send_orders(WardenLinks& links) {
     } else if (disk.grant && report->process && !report->process->granted) {
       Grant grant = *disk.grant;
       grant.added_hosts = clocks_.added_hosts();
+      grant.addresses = {clocks_.addresses()};
       if (grant.lease.terms.role == Role::replica)
         grant.witness_contacts = witness_contacts(settings_, state_);
       send(disk, Relay{disk.place.bay, disk.order.serial, std::move(grant)}, links);

@@ -45,6 +45,8 @@ class Pool {
   // At the start of each of the warden's polls.
   void discount_own_pause();
 
+  // The seat's part of the newest list of addresses. Null if there is none.
+  const SeatAddresses* listed() const;
   // Null unless the host answers.
   const AgentReport* report(HostId host) const;
   Condition condition(const Disk& disk) const;

@@ -607,7 +607,7 @@ std::optional<Place> ReplicaKeeper::fresh_place() const {
   const ReplicaDisk* incumbent = state_.replica(state_.seated);
   const bool may_hide = charter_.has_doors() || (state_.rebuild && state_.rebuild->failures > 0);
   const auto rank = [&](Place place) {
-    return std::pair(!may_hide && !is_in_genesis(place), pool_.is_stale(place.host));
+    return std::pair(!may_hide && !is_published(place), pool_.is_stale(place.host));
   };
   std::optional<Place> best;
   for (std::size_t step = 1; step <= settings_.hosts.size(); ++step) {
@@ -652,8 +652,10 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
   if (const ReplicaDisk* incumbent = state_.replica(state_.seated)) {
     status.next_turn = next_turn(incumbent->disk);
     if (const auto fault = fault_of(incumbent->disk)) alarm("replica_faulty", *fault);
-    if (!charter_.has_doors() && !is_in_genesis(incumbent->disk.place))
-      alarm("doors_hidden", "the replica serves gateways at an address that is not in the genesis file");
+    if (!charter_.has_doors() && !is_published(incumbent->disk.place))
+      alarm("doors_hidden",
+            "the replica serves gateways at an address that is not in the genesis file, or in the list of "
+            "addresses");
     if (lag_ && lag_->is_stuck() && status.incumbent.replica &&
         status.incumbent.replica->phase == ReplicaPhase::voting)
       status.incumbent.replica->phase = ReplicaPhase::catching_up;

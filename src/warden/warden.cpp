@@ -302,6 +302,9 @@ Warden::~Warden() = default;
 
 void Warden::on_agent_report(HostId host, const PublicKey& key, AgentReport report) {
   if (key != key_of_host(host)) return;
+  // Before any order, so that no process dials an address which its agent would still refuse.
+  if (report.host.address_list.value < addresses().list.number)
+    parts_->links.send_to_agent(host, addresses());
   parts_->predecessor.on_report(host, report.record);
   if (parts_->store.on_report(host, report.record) && parts_->owes_rebuild) rebuild_now();
   report.record = {};
@@ -347,6 +350,14 @@ PublicKey Warden::key_of_warden(Seat seat) const {
 
 void Warden::learn(const SignedWardenList& wardens) {
   parts_->watch.verifier().learn(wardens);
+}
+
+bool Warden::learn(const SignedAddressList& addresses) {
+  return parts_->clocks.learn(addresses);
+}
+
+const SignedAddressList& Warden::addresses() const {
+  return parts_->clocks.addresses();
 }
 
 const SignedWardenList& Warden::wardens() const {

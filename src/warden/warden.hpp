@@ -44,6 +44,9 @@ class Warden {
 
   // Takes note of replaced wardens, as it also does from leases. It halts once it knows itself replaced.
   void learn(const SignedWardenList& wardens);
+  // False if the list claims to be newer, and is not authentic. It also learns of lists from other wardens.
+  bool learn(const SignedAddressList& addresses);
+  const SignedAddressList& addresses() const;
   // Shows its agents who it is.
   const SignedWardenList& wardens() const;
   WardenHello hello() const;

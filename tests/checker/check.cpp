@@ -79,6 +79,7 @@ class Check {
     header.shape.gateways = shape_.gateways = std::max(shape_.gateways, header.shape.gateways);
     if (header.shape != shape_) reader.fail("a record of another ledger");
     model_->open_with_gateways(shape_.gateways);
+    model_->take_founding_keys(options_.founding_keys);
     recorded_from_ = std::min(recorded_from_, options_.whole_journal ? 0 : header.first_position);
     return header;
   }

@@ -18,6 +18,7 @@ struct Violation : std::runtime_error {
 struct Options {
   std::string journal;
   std::vector<std::string> records;
+  std::vector<std::string> founding_keys;  // see Model::take_founding_keys()
   // Without it, entries from before the earliest record are replayed but need no sender.
   bool whole_journal = false;
   // With it, those entries are replayed before any record is read beyond its first line.

@@ -10,12 +10,12 @@ namespace {
 constexpr std::string_view header =
     "position,time,window,sequence,type,outcome,member,gateway,id,debit,credit,amount,debit_member,"
     "credit_member,net,related,details,reference,end_to_end_id,remittance";
-constexpr std::array<std::string_view, 25> type_names{
-    "transfer",       "hold",       "capture",       "void",         "expiry",
-    "return",         "opening",    "account_state", "cancellation", "void_ids",
-    "funding",        "defunding",  "admission",     "revocation",   "member_added",
-    "limits",         "suspension", "resumption",    "window",       "window_closed",
-    "window_settled", "set_time",   "version",       "recovery",     "listing"};
+constexpr std::array<std::string_view, 26> type_names{
+    "transfer",  "hold",          "capture",        "void",     "expiry",     "return",
+    "opening",   "account_state", "cancellation",   "void_ids", "funding",    "defunding",
+    "admission", "revocation",    "member_added",   "limits",   "suspension", "resumption",
+    "window",    "window_closed", "window_settled", "set_time", "version",    "recovery",
+    "listing",   "delegation"};
 constexpr std::array<std::string_view, 4> state_names{"active", "debits_blocked", "frozen", "closed"};
 
 }  // namespace
@@ -51,7 +51,8 @@ Entry JournalReader::read_detailed() {
     const char end = lines_.rest().find(' ') < lines_.rest().find(',') ? ' ' : ',';
     if (name == "public_key") {
       entry.public_key = lines_.field(end);
-    } else if (name == "code" || name.ends_with("_key") || name == "rights" || name == "sharers") {
+    } else if (name == "code" || name.ends_with("_key") || name == "rights" || name == "sharers" ||
+               name == "officers") {
       entry.words[name] = lines_.field(end);
     } else {
       entry.details[name] = name == "state" ? lines_.word(state_names, end) : read_value(end);

@@ -34,7 +34,8 @@ enum class Type : uint8_t {
   set_time,
   version,
   recovery,
-  listing
+  listing,
+  delegation
 };
 enum class AccountState : uint8_t { active, debits_blocked, frozen, closed };
 
@@ -48,7 +49,7 @@ struct Entry {
   uint64_t member = 0;
   std::optional<uint64_t> related;
   std::string public_key;
-  // The other details that are no numbers: a code, an envelope's keys, rights, and sharers.
+  // The other details that are no numbers: a code, an envelope's keys, rights, sharers and officers.
   std::map<std::string, std::string, std::less<>> words;
   bool has_remittance = false;  // or a listing's name
   // A time is in microseconds, a state is an AccountState, `true` is 1, and `none` and `impossible` are -1.

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <fstream>
 #include <span>
 
 #include "check.hpp"
@@ -9,7 +10,8 @@ namespace {
 constexpr size_t max_records = 1 << 16;
 
 constexpr std::string_view help =
-    R"(keelhold-check [--whole-journal] [--rows-in-memory N] [--longest-statement N] --journal EXPORT RECORD...
+    R"(keelhold-check [--whole-journal] [--rows-in-memory N] [--longest-statement N] [--gateway-keys FILE]
+               --journal EXPORT RECORD...
 
 Checks the files of `keelhold bench --record` against `keelhold audit --export`, taken after them, and against
 a model of the test ledger that shares no code with Keelhold:
@@ -20,6 +22,7 @@ a model of the test ledger that shares no code with Keelhold:
   - every entry was sent by a client; an unanswered transfer may or may not be there
 
   --whole-journal     entries from before the earliest record need a sender too (not with `up --history`)
+  --gateway-keys FILE the founding's `gateway-public-keys`. Without it, an entry's word is taken for who has them
   --rows-in-memory N  sort this many rows at a time (default 2097152); $TMPDIR needs 72 bytes for each row
   --longest-statement N
                       no statement lists more. Entries from before the earliest record are then replayed first,
@@ -30,6 +33,17 @@ judges every operation, expiry, operators' order and window too, though only tra
 Exits with 0 if all is well, 1 at the first broken promise, and 2 if the input cannot be judged.
 )";
 
+// A count of four bytes, and then 32 for each key.
+std::vector<std::string> read_keys(const char* path) {
+  std::ifstream file(path, std::ios::binary);
+  const std::string bytes{std::istreambuf_iterator<char>(file), {}};
+  if (bytes.size() % 32 != 4) throw checker::BadInput(fmt::format("{} is no list of keys", path));
+  std::vector<std::string> keys(bytes.size() / 32);
+  for (size_t at = 4; at < bytes.size(); ++at)
+    keys[(at - 4) / 32] += fmt::format("{:02x}", static_cast<uint8_t>(bytes[at]));
+  return keys;
+}
+
 checker::Options parse(std::span<char*> arguments) {
   checker::Options options;
   for (size_t i = 0; i < arguments.size(); ++i) {
@@ -39,6 +53,8 @@ checker::Options parse(std::span<char*> arguments) {
       options.whole_journal = true;
     } else if (argument == "--journal" && has_value) {
       options.journal = arguments[++i];
+    } else if (argument == "--gateway-keys" && has_value) {
+      options.founding_keys = read_keys(arguments[++i]);
     } else if (argument == "--rows-in-memory" && has_value) {
       options.rows_in_memory = std::strtoull(arguments[++i], nullptr, 10);
     } else if (argument == "--longest-statement" && has_value) {

@@ -23,6 +23,8 @@ class Model {
   // Call these two before the replay. Only as much of an account's past is kept as some statement will need.
   void remember_newest(uint64_t account, uint64_t entries);
   void open_with_gateways(uint64_t count);
+  // In hexadecimal, by gateway. Without them, an admission's word is taken for which of those share its key.
+  void take_founding_keys(const std::vector<std::string>& keys);
 
   // Applies the entry as the rules decide it, and returns their outcome. May throw ImpossibleEntry.
   Outcome settle(const Entry& entry);
@@ -167,6 +169,7 @@ class Model {
 
   // In model_orders.cpp. Those that return a bool say whether the order was valid.
   bool order(const Entry& entry);
+  void delegate(const Entry& entry);
   bool fund(const Transfer& transfer);
   bool defund(const Transfer& transfer);
   bool admit(uint64_t gateway, const Entry& entry);
@@ -194,6 +197,7 @@ class Model {
   Wide money_;
   Wide serial_ = 0;
   Wide version_ = 2;
+  Wide delegation_ = 0;
 
   int64_t time_ = 0;
   uint64_t era_ = 0;

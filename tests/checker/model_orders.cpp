@@ -13,7 +13,32 @@ void Model::add_member(uint64_t id) {
   joined_.push_back(id);
 }
 
+void Model::take_founding_keys(const std::vector<std::string>& keys) {
+  open_with_gateways(keys.size());
+  for (size_t gateway = 0; gateway < keys.size(); ++gateway) gateways_[gateway].key = keys[gateway];
+}
+
+void Model::delegate(const Entry& entry) {
+  require(version_ >= 3, "it is ahead of the ledger's version");
+  require(entry.detail("serial") == 0, "a delegation takes no serial");
+  require(entry.detail("delegation") > delegation_,
+          "its number is not above that of the delegation in force");
+  require(entry.words.contains("officers") && entry.words.contains("clerk_key"), "it lacks its keys");
+  std::set<std::string> keys{entry.words.at("clerk_key")};
+  std::istringstream officers(entry.words.at("officers"));
+  for (std::string key; std::getline(officers, key, '+');)
+    require(keys.insert(key).second, "it names a key twice");
+  const Wide count = std::ssize(keys) - 1;
+  require(entry.detail("threshold") >= 1 && entry.detail("threshold") <= count && count <= 16,
+          "its officers do not fit its threshold");
+  delegation_ = entry.detail("delegation");
+}
+
 bool Model::order(const Entry& entry) {
+  if (entry.type == Type::delegation) {
+    delegate(entry);
+    return true;
+  }
   const bool is_stop = entry.detail("serial") == 0;
   require(is_stop ? entry.type == Type::suspension || entry.type == Type::revocation
                   : entry.detail("serial") == ++serial_,

@@ -37,7 +37,7 @@ def record(**fields):
 DETAILS = record(credit_member=optional(u32), end_to_end_id=text, remittance=text)
 ROUTE = optional(record(routing=u32, envelope=lambda digits: u32(len(digits) // 2) + bytes.fromhex(digits)))
 RIGHTS = optional(record(rights=record(pay=u8, answer=u8, accounts=u8), max_paid=optional(u64)))
-OF_VERSION_3 = "route", "accepted_into", "rejected_as", "named_member", "rights", "listing"
+OF_VERSION_3 = "route", "accepted_into", "rejected_as", "named_member", "rights", "listing", "delegation"
 TAILS = {
     "transfer": record(details=DETAILS, route=ROUTE),
     "hold": record(timeout_seconds=u32, expires_at=u64, details=DETAILS, route=ROUTE),
@@ -66,6 +66,8 @@ TAILS = {
     "version": record(version=u16),
     "recovery": record(date=u64),
     "listing": record(member=u32, listing=record(routing=u32, name=text, inbox=u64, envelope_key=bytes.fromhex, is_inbox_only=u8)),
+    "delegation": record(delegation=record(number=u64, officers=lambda keys: u32(len(keys)) + bytes.fromhex("".join(keys)),
+                                           threshold=u16, clerk=bytes.fromhex)),
 }
 FIRST = record(sequence=u64, previous=u64, book=u32, signer=u32, id=u64, key=bytes.fromhex, index=u16, count=u16, atomic=u8)
 SECOND = record(sequence=u64, previous=u64)

@@ -4,6 +4,7 @@
 #include "audit/net_positions.hpp"
 #include "audit/replay.hpp"
 #include "disaster/salvage.hpp"
+#include "fakes/delegations.hpp"
 #include "fakes/fake_store.hpp"
 #include "fuzz/specimens.hpp"
 #include "fuzz/targets.hpp"
@@ -169,6 +170,11 @@ std::vector<Bytes> state_examples() {
     requests.emplace_back(signer.request(numbered_command(++serial, action)));
   }
   requests.emplace_back(signer.request(HandoverOrder{1, {1}, {2}}));
+  requests.emplace_back(fakes::request_for(cluster(), fakes::delegation(1)));
+  requests.push_back(
+      fakes::request_under(signer, fakes::delegation(1), numbered_command(++serial, FundAccount{0, 1})));
+  requests.push_back(
+      sign_as_clerk(cluster(), fakes::delegation(1), fakes::officer_key(1), {}, ShowBalances{}));
   const Bytes first = encode(StateAndBlock{state->snapshot(), requests});
   execute(*state, requests);
   return {first, encode(StateAndBlock{state->snapshot(), requests})};

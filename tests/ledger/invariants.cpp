@@ -257,6 +257,9 @@ class OwnBooks {
       }
     } else if (const auto* raised = std::get_if<tail::Version>(&entry.tail)) {
       version_ = raised->version;
+    } else if (const auto* delegated = std::get_if<tail::Delegated>(&entry.tail)) {
+      REQUIRE(delegated->delegation.number > std::exchange(delegation_, delegated->delegation.number));
+      REQUIRE(entry.first.id == 0 && !entry.first_member);
     }
     return {};
   }
@@ -267,6 +270,7 @@ class OwnBooks {
   Position era_start_ = 0;
   LedgerVersion version_;
   u64 serial_ = 0;
+  u64 delegation_ = 0;
   WindowNumber window_ = 1;
   __int128 money_;
   __int128 nets_ = 0;

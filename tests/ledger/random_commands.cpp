@@ -11,6 +11,7 @@ const T& recent(Random& random, const std::vector<T>& all) {
 }  // namespace
 
 void RandomCommands::step() {
+  if (root_.per_mille(5)) delegate();
   const u64 draw = random_.below(1000);
   if (draw < 680 || commands_.empty()) {
     send_calls();
@@ -29,6 +30,18 @@ void RandomCommands::step() {
   } else if (recovers) {
     test_.run(Recovery{test_.time()});
   }
+}
+
+// And those whom it has dismissed try once more.
+void RandomCommands::delegate() {
+  const Delegation before = test_.state().delegation();
+  Delegation next = delegation_numbered(static_cast<u8>(before.number + root_.below(3)));
+  next.threshold = static_cast<u16>(root_.below(4));
+  if (test_.give(next).disposition != Disposition::executed) return;
+  const u64 size = test_.journal().size();
+  const NumberedCommand theft = numbered_command(test_.state().counters().next_serial, FundAccount{0, 1});
+  test_.give(before.number > 0 ? LedgerInput(DelegatedCommand{before, theft}) : theft);
+  KEELHOLD_ASSERT(test_.journal().size() == size);
 }
 
 void RandomCommands::send_calls() {

@@ -9,7 +9,8 @@ namespace keelhold::fakes {
 // `read_to`, so no key may get two verdicts.
 class RandomCommands {
  public:
-  RandomCommands(TestLedger& test, u64 seed) : test_(test), random_(seed), later_(~seed) {}
+  RandomCommands(TestLedger& test, u64 seed)
+      : test_(test), random_(seed), later_(~seed), root_(seed + 1'000'000) {}
 
   void step();
 
@@ -18,6 +19,7 @@ class RandomCommands {
  private:
   void send_calls();
   void begin_block();
+  void delegate();
   Call call(GatewayId gateway);
   CallOperation operation(MemberId member, bool is_atomic);
   MakeTransfer transfer(MemberId member);
@@ -43,6 +45,7 @@ class RandomCommands {
   TestLedger& test_;
   Random random_;
   Random later_;
+  Random root_;
   std::vector<Call> calls_;
   std::vector<GatewayCommand> commands_;
 };

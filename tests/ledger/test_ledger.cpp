@@ -62,14 +62,23 @@ Envelope envelope_between(const PublicKey& payer, const PublicKey& payee) {
   return envelope;
 }
 
+Delegation delegation_numbered(u8 number) {
+  return {number, {{2, number}, {3, number}}, 2, {4, number}};
+}
+
 TestLedger::TestLedger(const LedgerShape& shape) : shape_(shape), ledger_(first_state()) {
   block(0s);
 }
 
-LedgerState TestLedger::first_state() const {
+std::vector<PublicKey> TestLedger::founding_keys() const {
   std::vector<PublicKey> keys(shape_.opening.gateways);
   for (GatewayId gateway = 0; gateway < keys.size(); ++gateway) keys[gateway] = public_key(gateway);
-  return LedgerState::from(opening_state(shape_.opening, keys), {shape_.ring, IndexSeed{1}}, shape_.version)
+  return keys;
+}
+
+LedgerState TestLedger::first_state() const {
+  return LedgerState::from(opening_state(shape_.opening, founding_keys()), {shape_.ring, IndexSeed{1}},
+                           shape_.version)
       .value();
 }
 
@@ -117,16 +126,23 @@ ReadResult TestLedger::read(GatewayId gateway, const LedgerRead& read) {
   return execute(command_of(gateway, {.reads = {read}})).reads.at(0);
 }
 
+template <class Command>
+OperatorResult TestLedger::give_in_force(const Command& command) {
+  return state().delegation().number > 0 ? give(DelegatedCommand{state().delegation(), command})
+                                         : give(command);
+}
+
 OperatorResult TestLedger::numbered(const NumberedAction& action) {
-  return std::get<OperatorResult>(run(numbered_command(state().counters().next_serial, action)));
+  const NumberedCommand command = numbered_command(state().counters().next_serial, action);
+  return is_for_root(action) ? give(command) : give_in_force(command);
 }
 
 OperatorResult TestLedger::stop(const StopAction& action) {
-  return std::get<OperatorResult>(run(stop_command(action)));
+  return give_in_force(stop_command(action));
 }
 
 OperatorResult TestLedger::clerk(const ClerkAction& action) {
-  return std::get<OperatorResult>(run(clerk_command({}, {}, action)));
+  return give_in_force(clerk_command({}, {}, action));
 }
 
 EntryPage TestLedger::feed(MemberId member) const {

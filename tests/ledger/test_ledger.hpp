@@ -19,8 +19,8 @@ struct Recovery {
   Time time;  // its date
 };
 
-using LedgerInput =
-    std::variant<BlockStart, GatewayCommand, NumberedCommand, StopCommand, ClerkCommand, Recovery>;
+using LedgerInput = std::variant<BlockStart, GatewayCommand, NumberedCommand, StopCommand, ClerkCommand,
+                                 Recovery, Delegation, DelegatedCommand>;
 using LedgerOutput = std::variant<std::monostate, GatewayResult, OperatorResult>;
 
 LedgerOutput run_input(ClearingLedger& ledger, const LedgerInput& input);
@@ -33,6 +33,9 @@ Expected<ClearingLedger> ledger_from(const Snapshot& pages);
 RoutingNumber routing_of(MemberId member);
 // A ledger looks only at an envelope's keys.
 Envelope envelope_between(const PublicKey& payer, const PublicKey& payee);
+
+// A ledger looks at no signature. Each number has other officers.
+Delegation delegation_numbered(u8 number);
 
 struct LedgerShape {
   // So account k and gateway k belong to member k % 3.
@@ -56,6 +59,7 @@ class TestLedger {
   explicit TestLedger(const LedgerShape& shape = {});
 
   static PublicKey public_key(GatewayId gateway) { return {1, static_cast<u8>(gateway)}; }
+  std::vector<PublicKey> founding_keys() const;
   LedgerState first_state() const;
 
   LedgerOutput run(const LedgerInput& input);
@@ -72,9 +76,11 @@ class TestLedger {
   // In the gateway's own book.
   CallResult call(GatewayId gateway, const CallOperation& operation);
   ReadResult read(GatewayId gateway, const LedgerRead& read);
+  // Each of the next three is given by those who are in force.
   OperatorResult numbered(const NumberedAction& action);
   OperatorResult stop(const StopAction& action);
   OperatorResult clerk(const ClerkAction& action);
+  OperatorResult give(const LedgerInput& command) { return std::get<OperatorResult>(run(command)); }
 
   const LedgerShape& shape() const { return shape_; }
   ClearingLedger& ledger() { return ledger_; }
@@ -97,6 +103,8 @@ class TestLedger {
     TransferId read_to = 0;  // at its first use
   };
 
+  template <class Command>
+  OperatorResult give_in_force(const Command& command);
   Digest root_of(Position begin, Position end) const;
 
   LedgerShape shape_;

@@ -20,6 +20,8 @@ std::string show(const T& value, bool named = false) {
     return show(value.lease);
   } else if constexpr (std::is_same_v<T, Lease>) {
     return fmt::format("@{}.{}", value.terms.seat, value.terms.incarnation);
+  } else if constexpr (std::is_same_v<T, Address>) {
+    return to_string(value);
   } else if constexpr (std::is_same_v<T, Time>) {
     return fmt::format("{:.3f}s", in_seconds(value.time_since_epoch()) -
                                       in_seconds(fakes::start_of_time.time_since_epoch()));

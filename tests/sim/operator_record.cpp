@@ -45,6 +45,11 @@ bool is_entry_of(const Entry& entry, const NumberedMotion& order) {
   return serial_of(entry) == order.serial && does(entry, order.action);
 }
 
+Delegation in_force_after(Journal journal) {
+  const auto last = std::ranges::find(journal.rbegin(), journal.rend(), EntryType::delegation, &Entry::type);
+  return last != journal.rend() ? std::get<tail::Delegated>(last->tail).delegation : Delegation{};
+}
+
 // The one that the entry admits or revokes.
 std::optional<GatewayId> gateway_set_by(const Entry& entry) {
   if (entry.verdict != Verdict::ok) return std::nullopt;
@@ -106,8 +111,10 @@ bool is_true(const SeenOrder& seen, Journal journal) {
     return static_cast<u64>(std::ranges::count_if(journal.first(size), is_order)) + 1;
   };
   return std::visit(Overloaded{[](const Unknown& /*unknown*/) { return true; },
-                               // The simulated operators give no check, so nothing can refuse.
-                               [](const Refused& /*refused*/) { return false; },
+                               // The simulated operators give no check, so only a dismissal can refuse.
+                               [&](const Refused& /*refused*/) {
+                                 return seen.under.number < in_force_after(journal).number;
+                               },
                                [&](const NotDue& early) {
                                  return early.next_serial >= next_serial(seen.size_before) &&
                                         early.next_serial < seen.order.serial;
@@ -143,8 +150,17 @@ Expected<> check_stops_hold(const OperatorRecord& record, Journal journal) {
 
 Expected<> check_operator_record(const OperatorRecord& record, Journal journal) {
   KEELHOLD_TRY(check_stops_hold(record, journal));
+  Delegation in_force;
   for (const Entry& entry : journal) {
-    const auto is_its_order = [&](const SignedOrder& one) { return is_entry_of(entry, one.order); };
+    if (const auto* delegated = std::get_if<tail::Delegated>(&entry.tail)) {
+      in_force = delegated->delegation;
+      if (std::ranges::count(record.signed_delegations, in_force) == 0)
+        return failure("delegation {} in the journal is none that the root signed", in_force.number);
+    }
+    const auto is_its_order = [&](const SignedOrder& one) {
+      return is_entry_of(entry, one.order) &&
+             one.under == (is_for_root(one.order.action) ? Delegation{} : in_force);
+    };
     // In a run without operators, ClockFaults gives these. check_record() knows their serials.
     if (entry.type() == EntryType::set_time && record.signed_orders.empty()) continue;
     if (action_in(entry) && std::ranges::none_of(record.signed_orders, is_its_order))

@@ -11,6 +11,7 @@ struct SeenOrder {
   NumberedMotion order;
   u64 size_before = 0;  // of the journal that honest replicas had attested when the command began
   OrderOutcome outcome;
+  Delegation under;
 };
 
 // An audit that was clean.
@@ -22,10 +23,12 @@ struct SeenAudit {
 struct SignedOrder {
   NumberedMotion order;
   u64 journal_size = 0;  // when it was signed
+  Delegation under;
 };
 
 struct OperatorRecord {
   std::vector<SignedOrder> signed_orders;
+  std::vector<Delegation> signed_delegations;
   std::vector<SeenOrder> orders;
   std::vector<SeenAudit> audits;
 };

@@ -1,6 +1,7 @@
 #include "sim/operators.hpp"
 
 #include "audit/door_source.hpp"
+#include "fakes/delegations.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -28,6 +29,32 @@ void Operators::begin() {
     stage_.scheduler.after(member * 500ms, [this, member] { submit(sign({next_serial_, draw_listing(member % 2)}), 5s); });
   }
   act_later();
+}
+
+void Operators::let_root_delegate() {
+  if (acting_ && world_.plan.shape.opening_version >= 3 && roots_random_.percent(40)) delegate_later();
+}
+
+// Some numbers are skipped, and a door may keep a delegation back. The key that all tools use stays as the
+// clerk's.
+void Operators::delegate_later() {
+  stage_.scheduler.after(roots_random_.between(0us, 4 * longest_gap), [this] {
+    if (!acting_) return;
+    last_delegation_ += roots_random_.between(1, 2);
+    const DelegationRequest request =
+        fakes::request_for(stage_.cluster(), record_.signed_delegations.emplace_back(fakes::delegation(
+                                                 last_delegation_, TestCluster::operator_key(0))));
+    start_desk(5s, [this, request](OperatorDesk& desk) {
+      const auto result = desk.delegate(request);
+      if (!result) return;
+      const Delegation shown = desk.delegation().value_or(Delegation{});
+      if (shown.number < request.command.number)
+        stage_.fail("a delegation was held off: {}", to_string(result->disposition));
+      if (shown.number > in_force_.number) in_force_ = shown;
+      stage_.count("delegations");
+    });
+    delegate_later();
+  });
 }
 
 void Operators::calm() {
@@ -68,9 +95,13 @@ void Operators::act() {
   if (choice < 15) {
     audit(patience, world_.plan.shape.opening.accounts <= most_accounts_read && random_.percent(50));
   } else if (choice < 45 && !record_.signed_orders.empty()) {
-    submit(stage_.keys.request(random_.pick(record_.signed_orders).order.command()), patience);
+    const SignedOrder& old = random_.pick(record_.signed_orders);
+    const Request request = fakes::request_under(stage_.keys, old.under, old.order.command());
+    // The desk would not send it.
+    if (old.under != in_force_) doors_->execute(request);
+    submit(request, patience);
   } else {
-    const NumberedRequest request = sign(draw_order());
+    const Request request = sign(draw_order());
     if (random_.percent(30)) doors_->execute(request);
     submit(request, patience);
     if (random_.percent(20)) submit(sign(draw_order()), patience);
@@ -97,27 +128,33 @@ NumberedMotion Operators::draw_order() {
   }
 }
 
-NumberedRequest Operators::sign(const NumberedMotion& order) {
-  record_.signed_orders.push_back({order, stage_.journal_size()});
+Request Operators::sign(const NumberedMotion& order) {
+  const Delegation under = is_for_root(order.action) ? Delegation{} : in_force_;
+  record_.signed_orders.push_back({order, stage_.journal_size(), under});
   world_.record.signed_serials.insert(order.serial);
-  return stage_.keys.request(order.command());
+  return fakes::request_under(stage_.keys, under, order.command());
 }
 
-void Operators::submit(const NumberedRequest& request, Duration patience) {
+void Operators::submit(const Request& request, Duration patience) {
   start([=, this](Tool& tool) {
     const u64 size_before = stage_.journal_size();
-    const OrderOutcome outcome =
-        OperatorDesk(stage_.cluster(), tool, TestCluster::operator_key(0), patience).execute(request);
-    record_.orders.push_back(
-        {{request.command.serial, decode<NumberedAction>(request.command.action).value()},
-         size_before,
-         outcome});
+    const NumberedCommand& command = *numbered_in(request);
+    OperatorDesk desk(stage_.cluster(), tool, TestCluster::operator_key(0), patience);
+    const OrderOutcome outcome = desk.execute(request);
+    record_.orders.push_back({{command.serial, decode<NumberedAction>(command.action).value()},
+                              size_before,
+                              outcome,
+                              delegation_of(request)});
+    if (const Delegation shown = desk.delegation().value_or(Delegation{}); shown.number > in_force_.number)
+      in_force_ = shown;
     if (const auto* unknown = std::get_if<order_outcome::Unknown>(&outcome)) {
       if (!tool.has_timed_out()) stage_.fail("an order was given up for no reason: {}", unknown->trouble);
     } else if (const auto* early = std::get_if<order_outcome::NotDue>(&outcome)) {
       next_serial_ = std::max(next_serial_, early->next_serial);
+    } else if (std::holds_alternative<order_outcome::Refused>(outcome)) {
+      stage_.count("orders of dismissed officers");
     } else {
-      next_serial_ = std::max(next_serial_, request.command.serial + 1);
+      next_serial_ = std::max(next_serial_, command.serial + 1);
       const auto* executed = std::get_if<order_outcome::Executed>(&outcome);
       const auto* settle = std::get_if<SettleWindow>(&record_.orders.back().order.action);
       if (settle != nullptr && executed != nullptr && executed->result.verdict == Verdict::ok)

@@ -17,14 +17,18 @@ class Operators {
 
   // From now on they act at random, and the doors of f seats deceive them and the wardens.
   void begin();
+  // In some runs the root now changes the officers as well. Those who are dismissed keep what they have
+  // signed.
+  void let_root_delegate();
   // Doors go on deceiving the tools.
   void calm();
   // One last order and one last audit, which must not fail for lack of patience.
   void finish();
 
-  NumberedRequest sign(const NumberedMotion& order);
+  // By the officers that they take to be in force.
+  Request sign(const NumberedMotion& order);
   // Each starts a command, which gives up once it has heard nothing for `patience`.
-  void submit(const NumberedRequest& request, Duration patience);
+  void submit(const Request& request, Duration patience);
   void audit(Duration patience, bool reads_balances = false);
   void close_window(WindowNumber window, Duration patience);
 
@@ -36,6 +40,7 @@ class Operators {
  private:
   void act_later();
   void act();
+  void delegate_later();
   NumberedMotion draw_order();
   void start(std::function<void(Tool&)> command);
 
@@ -52,7 +57,10 @@ class Operators {
   World& world_;
   Stage& stage_;
   Random& random_;
+  Random roots_random_ = random_;  // apart, so that a run without delegations draws nothing for them
   bool acting_ = false;
+  Delegation in_force_;  // as far as they know
+  u64 last_delegation_ = 0;
   u64 next_serial_ = 1;           // as far as they know
   WindowNumber open_window_ = 1;  // likewise
   WindowNumber settled_windows_ = 0;

@@ -1,5 +1,6 @@
 // What the operators do as a clearing house: limits, stop orders and windows.
 
+#include "fakes/delegations.hpp"
 #include "sim/operators.hpp"
 
 namespace keelhold::sim {
@@ -17,7 +18,8 @@ void Operators::act_as_house(Duration patience) {
     start_desk(patience, [this](OperatorDesk& desk) { sign_stop(desk); });
   } else {
     const StopAction old = random_.pick(house_.signed_stops);
-    if (doors_ && random_.percent(30)) doors_->execute(stage_.keys.request(stop_command(old)));
+    if (doors_ && random_.percent(30))
+      doors_->execute(fakes::request_under(stage_.keys, in_force_, stop_command(old)));
     start_desk(patience, [this, old](OperatorDesk& desk) { submit_stop(desk, old); });
   }
   if (doors_ && random_.percent(15)) doors_->execute_kept_closings();
@@ -78,8 +80,12 @@ void Operators::sign_stop(OperatorDesk& desk) {
 
 void Operators::submit_stop(OperatorDesk& desk, StopAction action) {
   const u64 size_before = stage_.journal_size();
-  const auto result = desk.stop(stage_.keys.request(stop_command(action)));
+  const Delegation under = in_force_;
+  const auto result = desk.stop(fakes::request_under(stage_.keys, under, stop_command(action)));
   if (!result) return;
+  if (result->disposition == Disposition::not_admitted &&
+      desk.delegation().value_or(under).number > under.number)
+    return;
   house_.stops.push_back({action, size_before, *result});
   stage_.count(fmt::format("stop orders: {}", to_string(result->disposition)));
   const auto* suspend = std::get_if<SuspendMember>(&action);

@@ -190,6 +190,7 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   SlowSyncs slow_syncs(world);
   Operators operators(world);
   if (plan.has_operators) operators.begin();
+  operators.let_root_delegate();
   GatewayFaults careless(world);
   ClockFaults clock_faults(world);
   RecoveryDrills drills(world, nemesis.disks(), seed);

@@ -12,7 +12,7 @@ OLD_OUTCOMES = "ok", "invalid", "forbidden", "insufficient_funds", "decided_earl
 KINDS = dict(enumerate([
     "transfer", "hold", "capture", "void", "expiry", "return", "opening", "account_state", "cancellation", "void_ids", "funding",
     "defunding", "admission", "revocation", "member_added", "limits", "suspension", "resumption", "window", "window_closed",
-    "window_settled", "set_time", "version", "recovery", "listing"]))
+    "window_settled", "set_time", "version", "recovery", "listing", "delegation"]))
 OUTCOMES = dict(enumerate([
     "ok", "invalid", "forbidden", "insufficient_funds", "member_suspended", "debit_blocked", "exceeds_net_debit_cap", "exceeds_quota",
     "wrong_member", "credit_closed", "credit_blocked", "no_open_hold", "exceeds_pending_amount", "too_late", "exceeds_returnable_amount",

@@ -10,7 +10,7 @@ const OLD_OUTCOMES = [
 const KINDS = [
   "transfer", "hold", "capture", "void", "expiry", "return", "opening", "account_state", "cancellation", "void_ids", "funding",
   "defunding", "admission", "revocation", "member_added", "limits", "suspension", "resumption", "window", "window_closed",
-  "window_settled", "set_time", "version", "recovery", "listing",
+  "window_settled", "set_time", "version", "recovery", "listing", "delegation",
 ] as const;
 const OUTCOMES = ["ok", ...REASONS] as const;
 

@@ -371,6 +371,7 @@ bool ConnectionPool::make_room(std::span<const Seat> better, Time now) {
 }
 
 bool ConnectionPool::dial(Seat seat) {
+  seats_[seat].discovery.set_listed(trust_.listed_doors(seat));
   while (const auto address = seats_[seat].discovery.next()) {
     if (std::ranges::count(connections_, *address, &Connection::address) > 0) continue;
     connections_.push_back({links_.dial(*address), seat, *address, runtime_.now()});

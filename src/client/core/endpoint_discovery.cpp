@@ -19,9 +19,18 @@ void EndpointDiscovery::learn(const LeaseTerms& terms) {
     leased_.erase(leased_.begin());
 }
 
+void EndpointDiscovery::set_listed(std::vector<Address> doors) {
+  if (doors == listed_) return;
+  listed_ = std::move(doors);
+  end_sweep();
+}
+
 std::vector<Address> EndpointDiscovery::plan_sweep() {
   std::vector<Address> hosts;
   for (const HostAddresses& host : charter_.entry_hosts()) hosts.push_back(host.door);
+  for (const Address& door : listed_) {
+    if (std::ranges::count(hosts, door) == 0) hosts.push_back(door);
+  }
   // From a random one, so that a host that swallows connections does not hold up every gateway.
   if (!hosts.empty()) {
     std::ranges::rotate(hosts, hosts.begin() + static_cast<std::ptrdiff_t>(runtime_.random() % hosts.size()));
@@ -35,6 +44,14 @@ std::vector<Address> EndpointDiscovery::plan_sweep() {
   // its share of the gateways, wherever the empty bays are.
   for (std::size_t left = charter_.has_doors() ? hosts.size() : 0; left > 1; --left)
     std::swap(hosts[left - 1], hosts[runtime_.random() % left]);
+  // An address that the seat has given up may swallow connections.
+  if (!listed_.empty())
+    std::ranges::partition(hosts, [&](const Address& host) {
+      const auto is_leased = [&](const auto& known) {
+        return known.second == host && known.first > runtime_.now();
+      };
+      return std::ranges::count(listed_, host) == 0 && std::ranges::none_of(leased_, is_leased);
+    });
   std::erase_if(passed_over_, [&](const Address& host) { return std::ranges::count(hosts, host) == 0; });
   for (const Address& host : passed_over_) {
     std::erase(hosts, host);

@@ -6,7 +6,7 @@
 namespace keelhold {
 
 // Where to look for a door of one seat. A sweep tries the successor that the last door named, then the hosts
-// of the genesis file and those that leases have named.
+// that are listed or that leases have named, and then the rest of the genesis file's.
 class EndpointDiscovery {
  public:
   EndpointDiscovery(const SeatCharter& charter, Runtime& runtime) : charter_(charter), runtime_(runtime) {}
@@ -15,6 +15,8 @@ class EndpointDiscovery {
   void learn(const LeaseTerms& terms);
   // Likewise. The next host to try is this one.
   void follow(const LeaseTerms& successor) { successor_ = successor.addresses.door; }
+  // See Trust::listed_doors(). A change ends the sweep.
+  void set_listed(std::vector<Address> doors);
 
   // The sweep's next host; nothing once it is over.
   std::optional<Address> next();
@@ -30,6 +32,7 @@ class EndpointDiscovery {
 
   const SeatCharter& charter_;
   Runtime& runtime_;
+  std::vector<Address> listed_;
   std::vector<std::pair<Time, Address>> leased_;  // by expiry
   std::optional<std::vector<Address>> sweep_;     // tried from the back
   std::optional<Address> successor_;

@@ -145,7 +145,9 @@ std::string_view Router::trouble() const {
 }
 
 void Router::on_door_message(DoorId door, FromDoor message) {
-  if (!std::holds_alternative<Greeting>(message) && !pool_.is_greeted(door)) return;
+  const bool may_come_first =
+      std::holds_alternative<Greeting>(message) || std::holds_alternative<SignedAddressList>(message);
+  if (!may_come_first && !pool_.is_greeted(door)) return;
   exchange_.on_heard();
   std::visit(Overloaded{
                  [&](const Greeting& greeting) {
@@ -164,6 +166,9 @@ void Router::on_door_message(DoorId door, FromDoor message) {
                  [&](const JournalRun& run) { queries_.on_reply(door, run.query, message); },
                  [&](const PageReply& page) { queries_.on_reply(door, page.query, message); },
                  [](const BriefAnswer& /*which links restore*/) {},
+                 [&](const SignedAddressList& addresses) {
+                   if (!trust_.learn(addresses)) pool_.dismiss(door);
+                 },
              },
              message);
   take_back_lost();

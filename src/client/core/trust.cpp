@@ -28,6 +28,25 @@ VerifiedHeader HeaderCache::verify(Verifier& verifier, const AttestedHeader& att
   return slot.verified;
 }
 
+bool Trust::learn(const SignedAddressList& addresses) {
+  const u64 before = addresses_.list.number;
+  if (!keelhold::learn(cluster(), addresses_, addresses)) return false;
+  if (addresses_.list.number > before && on_new_addresses) on_new_addresses(addresses_);
+  return true;
+}
+
+std::vector<Address> Trust::listed_doors(Seat seat) const {
+  std::vector<Address> doors = cluster().given_doors();
+  const std::vector<SeatAddresses>& seats = addresses_.list.seats;
+  for (std::size_t owner = 0; owner < seats.size(); ++owner) {
+    for (const HostAddresses& host : seats[owner].entry_hosts()) {
+      std::erase(doors, host.door);
+      if (owner == seat) doors.push_back(host.door);
+    }
+  }
+  return doors;
+}
+
 bool Trust::believes(const Lease& lease, Time now) {
   return lease.terms.role == Role::replica && verifier_.is_live(lease, now);
 }

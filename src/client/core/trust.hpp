@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
 
 #include "protocol/result.hpp"
@@ -32,12 +33,20 @@ class HeaderCache {
 class Trust {
  public:
   explicit Trust(const Cluster& cluster, std::shared_ptr<HeaderCache> cache = std::make_shared<HeaderCache>())
-      : verifier_(cluster), cache_(std::move(cache)) {}
+      : verifier_(cluster), cache_(std::move(cache)), addresses_(cluster.addresses()) {}
+
+  // Called with each newer list that a door shows, so that it can be saved for the next start.
+  std::function<void(const SignedAddressList&)> on_new_addresses;
 
   const Cluster& cluster() const { return verifier_.cluster(); }
 
   // The seat's latest in any list that a lease has shown.
   const Appointment& warden(Seat seat) const { return verifier_.warden(seat); }
+
+  // False if the list claims to be newer, and is not authentic.
+  bool learn(const SignedAddressList& addresses);
+  // Where to look for the seat first: its hosts in the newest list, and the given doors that this lacks.
+  std::vector<Address> listed_doors(Seat seat) const;
 
   // A replica's lease, genuine and live.
   bool believes(const Lease& lease, Time now);
@@ -56,6 +65,7 @@ class Trust {
  private:
   Verifier verifier_;
   std::shared_ptr<HeaderCache> cache_;
+  SignedAddressList addresses_;
 };
 
 }  // namespace keelhold

@@ -48,6 +48,7 @@ DoorShell::DoorShell(int argc, char** argv) : process_(LeasedProcess::start(Role
 
 void DoorShell::run(Door& door, PeerLogic& peer_logic, CallerLogic& caller_logic,
                     const std::function<DoorReport()>& report) {
+  door.publish(process_->grant().addresses.value);
   process_->mesh().start(peer_logic);
   server_->start(caller_logic, [&](const PublicKey& key) { return door.member_of(key); });
   process_->run({.poll = [&] { return peer_logic.poll(); },

@@ -20,8 +20,11 @@ ReplicaShell::ReplicaShell(int argc, char** argv, std::size_t cores_per_door_thr
                                                        max_door_threads)};
   if (const Cluster& cluster = process_->cluster(); cluster.genesis().seats[identity.seat()].has_doors()) {
     limits.threads = 1;
-    limits.accepts = [&cluster, &own = identity.lease](const PublicKey& key, ByteView hello) {
-      return is_staff(cluster, own, key, hello);
+    limits.accepts = [this, &cluster, &own = identity.lease](const PublicKey& key, ByteView hello) {
+      std::unique_lock lock(delegation_mutex_);
+      const Delegation in_force = delegation_;
+      lock.unlock();
+      return is_staff(cluster, own, in_force, key, hello);
     };
   } else {
     limits.slot = ClockSlots(cluster).length();
@@ -40,6 +43,11 @@ void ReplicaShell::run(Replica& replica, PeerLogic& peer_logic, CallerLogic& cal
   ReplicaPhase reported = replica.phase();
   const auto poll = [&] {
     const Time next = peer_logic.poll();
+    if (const Delegation* in_force = replica.delegation();
+        in_force != nullptr && in_force->number > delegation_.number) {
+      const std::scoped_lock lock(delegation_mutex_);
+      delegation_ = *in_force;
+    }
     if (std::exchange(reported, replica.phase()) != replica.phase()) process_->report(report());
     return next;
   };

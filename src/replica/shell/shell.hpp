@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "net/door_server.hpp"
 #include "net/leased_process.hpp"
 #include "replica/replica.hpp"
@@ -25,6 +27,9 @@ class ReplicaShell {
  private:
   std::unique_ptr<LeasedProcess> process_;
   WitnessDialler witnesses_{process_->loop(), process_->identity().key};
+  // For the threads that make handshakes. Only the logic's thread changes it.
+  Delegation delegation_;
+  std::mutex delegation_mutex_;
   std::unique_ptr<DoorServer> door_;
 };
 

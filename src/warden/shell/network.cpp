@@ -10,9 +10,10 @@ constexpr Duration warden_redial_interval = 500ms;
 constexpr Duration silence_limit = 4s;
 constexpr int most_queries_when_replaced = 40;
 constexpr FrameLimits agent_limits{.frame_bytes = 16 * mib, .send_queue_bytes = 256 * kib};
-constexpr FrameLimits clock_limits{
-    .frame_bytes = limits::warden_list_bytes + 64 + AddedHost::most_per_seat * sizeof(HostAddresses),
-    .send_queue_bytes = 16 * kib};
+constexpr FrameLimits clock_limits{.frame_bytes = limits::warden_list_bytes + 64 +
+                                                  AddedHost::most_per_seat * sizeof(HostAddresses) +
+                                                  SignedAddressList::max_bytes,
+                                   .send_queue_bytes = 16 * kib + SignedAddressList::max_bytes};
 
 }  // namespace
 
@@ -106,7 +107,10 @@ Time WardenNetwork::poll() {
     line.heard = now;
     const Credentials credentials{
         .key = key_, .hello = encode(warden_->wardens()), .callee = HolderOf{warden_->key_of_warden(seat)}};
-    line.link = std::make_unique<ClockLink>(loop_, handshaker_, other.address, credentials, clock_limits,
+    const AddressList& list = warden_->addresses().list;
+    other.is_lists_turn = list.number > 0 && !other.is_lists_turn;
+    const Address& address = other.is_lists_turn ? list.seats[seat].warden : other.address;
+    line.link = std::make_unique<ClockLink>(loop_, handshaker_, address, credentials, clock_limits,
                                             handlers_of(seat, line));
   }
   return next_round_ = now + redial_beat;

@@ -56,6 +56,7 @@ class WardenNetwork final : public WardenLinks {
   // before anybody else's configuration has changed.
   struct OtherWarden {
     Address address;
+    bool is_lists_turn = false;  // its address in the list and that in the configuration are dialled in turn
     WardenLine dialled;
     WardenLine accepted;
     std::unique_ptr<ClockLink> replaced;  // from an earlier warden of that seat

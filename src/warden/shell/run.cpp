@@ -5,6 +5,7 @@
 #include "os/disk_files.hpp"
 #include "os/logic_loop.hpp"
 #include "os/process_lock.hpp"
+#include "warden/shell/address_files.hpp"
 #include "warden/shell/alarm_log.hpp"
 #include "warden/shell/console.hpp"
 #include "warden/shell/network.hpp"
@@ -49,6 +50,7 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
                    config_file.string());
   (*listener)->log_failures_to(loop);
   for (const Address& other : config->wardens) (*listener)->reserve_room_for(other.ip);
+  AddressFiles address_files(**warden, loop, config->genesis.parent_path(), home);
   AlarmLog alarm_log(**warden, loop.logger());
 
   loop.info("keeping seat {}", config->settings.seat);
@@ -58,6 +60,7 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
     if (loop.now() >= next_list) {
       next_list = loop.now() + list_beat;
       if (const auto list = load_warden_list(config->genesis.parent_path())) (*warden)->learn(*list);
+      address_files.poll();
     }
     const Time wake = std::min((*warden)->poll(), network.poll());
     console.answer(alarm_log);

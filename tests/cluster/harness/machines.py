@@ -51,6 +51,7 @@ class Machines:
         """`form` makes an address of a machine's number."""
         self.home, self._request, self.running = home, request, {}
         self.parts, self.plan, self.addresses = [], [], {}
+        self.on = {}  # the words that run a command on a machine, if it has a network of its own
         block = f"127.{random.SystemRandom().randint(1, 254)}.{random.SystemRandom().randint(0, 255)}"
         for seat in range(4):
             parts = [f"wardens/seat{seat}"] + [f"hosts/seat{seat}-{host}" for host in hosts]
@@ -66,6 +67,13 @@ class Machines:
     def dir(self, part):
         return self.home / part.split("/")[1]
 
+    def add(self, part: str, address: str) -> None:
+        """A machine that the plan need not name."""
+        self.addresses[part] = address
+
+    def unplug(self, part: str) -> None:
+        """On loopback there is no cable to pull."""
+
     def write_plan(self, people):
         plan = self.home / "plan.toml"
         plan.write_text("\n".join([*people.plan, "doors = 1", "door_bays = 2", *self.plan]))
@@ -80,7 +88,8 @@ class Machines:
     def run(self, machine, part):
         command = "agent" if part.startswith("hosts") else "warden"
         with machine.with_suffix(".log").open("a") as log:
-            process = subprocess.Popen([KEELHOLD, command, "--config", machine / part / f"{command}.toml"], stderr=log)
+            process = subprocess.Popen([*self.on.get(part, ()), KEELHOLD, command, "--config", machine / part / f"{command}.toml"],
+                                       stderr=log)
         self._request.addfinalizer(lambda: (process.kill(), process.wait()))
         return process
 

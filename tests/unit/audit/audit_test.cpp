@@ -18,6 +18,7 @@ using testing::HasSubstr;
 struct BusyCluster final : AuditSource {
   explicit BusyCluster(u64 seed = 1) : traffic(test, seed) {
     traffic.recovers = false;  // that takes another genesis file
+    options.founding_keys = founding_keys;
     work(400);
   }
 
@@ -84,6 +85,17 @@ struct BusyCluster final : AuditSource {
     return results;
   }
 
+  Expected<std::vector<Reading>> read_as_clerk(u64 first, u64 end) override {
+    if (!has_clerk) return {};
+    const OperatorResult result = test.clerk(ShowBalances{first});
+    std::vector<Reading> results;
+    for (const BalanceReading& read : std::get<BalancesReport>(result.report).balances)
+      results.push_back({result.position, read});
+    results.resize(end - first);
+    if (after_reads) after_reads(results);
+    return results;
+  }
+
   std::optional<PublicKey> key_of(GatewayId gateway) override {
     if (!has_every_key && gateway > 0) return std::nullopt;
     return test.state().books()[gateway].key;
@@ -105,12 +117,14 @@ struct BusyCluster final : AuditSource {
   fakes::TestCluster world{{.opening_version = first_ledger_version}};  // as the TestLedger is
   fakes::TestLedger test{{.opening = world.cluster().genesis().opening}};
   fakes::RandomCommands traffic;
+  const std::vector<PublicKey> founding_keys = test.founding_keys();
   AuditOptions options;
   std::map<u64, Amount> money_at;  // by the journal's size
 
   std::vector<Bytes> journal;
   bool attests_changes = true;
   bool has_every_key = true;
+  bool has_clerk = false;
   bool is_quiet = false;
   std::function<void(std::vector<Reading>&)> after_reads;
   std::function<Expected<std::vector<Reading>>(GatewayId)> refuse_once;
@@ -141,7 +155,9 @@ TEST(Audit, HoldsARecoveredJournalToTheRootInItsGenesisFile) {
     for (Position position = 0; position < size; ++position)
       tree.append(entry_leaf(cluster.journal.at(position)));
     Genesis genesis = cluster.world.cluster().genesis();
-    const auto passes = [&] { return audit(Cluster::from(genesis).value(), cluster, {}).has_value(); };
+    const auto passes = [&] {
+      return audit(Cluster::from(genesis).value(), cluster, {}, cluster.options).has_value();
+    };
     genesis.descent = Descent{.journal_size = size, .journal_root = tree.root()};
     EXPECT_TRUE(passes());
     genesis.descent->journal_root[0] ^= 1;
@@ -328,7 +344,7 @@ TEST(Audit, ResumesWhereItEndedAndSeesOnlyWhatIsNew) {
     }
     cluster.quieten();
     const ReplayTotals resumed = cluster.run_audit().value().totals;
-    cluster.options = {};
+    cluster.options.progress = nullptr;
     EXPECT_EQ(encode(resumed), encode(cluster.run_audit().value().totals));
   }
 }
@@ -384,6 +400,17 @@ TEST(Audit, FailsIfWhatItHasReplayedIsRewritten) {
     cluster.test.numbered(FundAccount{});
   };
   EXPECT_THAT(cluster.complaint(), HasSubstr("rewritten"));
+}
+
+TEST(ClerksAudits, CompareEveryBalanceWithTheClerksKey) {
+  BusyCluster cluster;
+  cluster.test.numbered(RaiseVersion{3});
+  cluster.has_every_key = false;
+  cluster.has_clerk = true;
+  const AuditReport report = cluster.run_audit().value();
+  EXPECT_EQ(report.accounts_compared, report.accounts);
+  cluster.after_reads = [](auto& readings) { ++std::get<BalanceReading>(readings.back().result).balance; };
+  EXPECT_THAT(cluster.complaint(), HasSubstr("the cluster read account"));
 }
 
 }  // namespace

@@ -28,6 +28,7 @@ Journal entries_of(const TestLedger& test) {
 
 std::size_t taken_by_audit(const Journal& journal) {
   Replay replay(fakes::LedgerShape().opening);
+  replay.take_founding_keys(TestLedger().founding_keys());
   for (std::size_t taken = 0; taken < journal.size(); ++taken) {
     if (!replay.apply(encode_entry(journal[taken]))) return taken;
     if (taken % 97 != 0) continue;

@@ -18,6 +18,7 @@ using testing::HasSubstr;
 
 Expected<Replay> replay_all(const fakes::LedgerShape& shape, const std::vector<Bytes>& journal) {
   Replay replay(shape.opening, shape.ring);
+  replay.take_founding_keys(TestLedger(shape).founding_keys());
   for (const Bytes& entry : journal) KEELHOLD_TRY(replay.apply(entry));
   KEELHOLD_TRY(replay.check_end());
   return replay;
@@ -66,6 +67,10 @@ TEST(Replays, AgreeWithTheFileOfCases) {
       replay = Replay({number_in(opening["accounts"]), opening["gateways"], opening["institutions"],
                        number_in(opening["balance"])},
                       number_in(step["ring"]));
+      std::vector<PublicKey> keys;
+      for (const auto& digits : step["keys"])
+        ASSERT_TRUE(from_hex(digits.get<std::string>(), keys.emplace_back()));
+      replay.take_founding_keys(keys);
     } else if (step["step"] == "entry") {
       Bytes bytes(step["bytes"].get<std::string>().size() / 2);
       ASSERT_TRUE(from_hex(step["bytes"].get<std::string>(), bytes));
@@ -105,10 +110,7 @@ TEST(Replays, RefuseEveryChangedBitThatTheLedgerCouldNotHaveWritten) {
       std::vector<Bytes> journal = test.journal();
       const Position position = random.below(journal.size());
       const std::size_t byte = 3 + random.below(journal[position].size() - 3);  // after the length
-      // No entry shows the founding's keys, so an audit takes an admission's word for who shares its own.
       const Entry entry = test.entry_at(position);
-      const auto* admission = std::get_if<tail::Admission>(&entry.tail);
-      if (admission != nullptr && !admission->sharers.empty() && byte >= EntryFrame::encoded_bytes + 8) continue;
       journal[position][byte] ^= static_cast<u8>(1U << random.below(3));
       LedgerReplay ledger(test.first_state());
       if (std::ranges::all_of(journal, [&](const Bytes& bytes) { return ledger.add(bytes).has_value(); }))
@@ -119,6 +121,23 @@ TEST(Replays, RefuseEveryChangedBitThatTheLedgerCouldNotHaveWritten) {
     }
   }
   EXPECT_GT(refused, 5000);
+}
+
+TEST(Replays, RefuseAnAdmissionThatHidesOrInventsAFoundingGatewayWithItsKey) {
+  TestLedger test;
+  test.numbered(RaiseVersion{3});
+  test.numbered(AdmitWithRights{{6, 0, TestLedger::public_key(3)}, no_position, {.max_paid = 5}});
+  const auto with_sharers = [&](const std::vector<GatewayId>& sharers) {
+    return complaint(test,
+                     [&](auto& entries) { std::get<tail::Admission>(entries[1].tail).sharers = sharers; });
+  };
+  EXPECT_EQ(with_sharers({3}), "none");
+  EXPECT_THAT(with_sharers({}), HasSubstr("tail"));
+  EXPECT_THAT(with_sharers({0, 3}), HasSubstr("tail"));
+
+  Replay without_keys(test.shape().opening);
+  ASSERT_TRUE(without_keys.apply(test.journal()[0]));
+  EXPECT_THAT(without_keys.apply(test.journal()[1]).error().message, HasSubstr("gateway-public-keys"));
 }
 
 TEST(Replays, RefuseACallOrAClosingThatIsCutShort) {

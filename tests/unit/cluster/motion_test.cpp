@@ -4,7 +4,7 @@
 
 #include "cluster/plain_words.hpp"
 #include "cluster/recover.hpp"
-#include "fakes/test_cluster.hpp"
+#include "fakes/delegations.hpp"
 #include "fuzz/specimens.hpp"
 #include "os/cluster_files.hpp"
 #include "unit/host/scratch.hpp"
@@ -34,6 +34,9 @@ std::vector<Matter> every_kind_of_matter() {
   for (int draw = 0; draw < 10'000; ++draw) {
     Matter matter;
     fuzz::fill(matter, random);
+    // No motion with an ill-formed one is read at all.
+    if (auto* next = std::get_if<Delegation>(&matter)) *next = fakes::delegation(1);
+    if (auto* order = std::get_if<DelegatedMotion>(&matter)) order->under = fakes::delegation(1);
     std::vector<std::size_t> kind;
     add_alternatives(matter, kind);
     if (seen.insert(kind).second) matters.push_back(matter);

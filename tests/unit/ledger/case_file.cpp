@@ -63,6 +63,7 @@ NAMES(tail::SetTime, "set_time not_before");
 NAMES(tail::Version, "version version");
 NAMES(tail::Recovery, "recovery date");
 NAMES(tail::Listed, "listing member listing");
+NAMES(tail::Delegated, "delegation delegation");
 
 NAMES(GatewayCommand, "gateway version gateway key nonce admissions operations body");
 NAMES(CommandBody, "body calls reads");
@@ -111,6 +112,9 @@ NAMES(ShowMember, "show_member member");
 NAMES(ShowGateway, "show_gateway gateway");
 NAMES(FindKey, "find_key key other_than wanted_for");
 NAMES(ShowMembers, "show_members first_member");
+NAMES(ShowBalances, "show_balances first_account");
+NAMES(Delegation, "delegation number officers threshold clerk");
+NAMES(DelegatedCommand, "delegated under command");
 
 NAMES(GatewayResult, "result disposition admissions position calls reads");
 NAMES(CallResult, "result disposition id position count time verdict verdicts filled_in");
@@ -130,6 +134,7 @@ NAMES(MemberTotals, "totals member totals");
 NAMES(GatewayReport, "gateway member key revoked admissions last_stop gateway stopped");
 NAMES(MemberFigures, "member reading highest_debt accounts holds returns listing");
 NAMES(MembersReport, "members members");
+NAMES(BalancesReport, "balances balances");
 
 template <class T>
 std::string name_of() {
@@ -204,31 +209,33 @@ Json fields_of(const TestLedger& test, const LedgerInput& input) {
     fields[name] = std::move(value);
     return fields;
   };
-  return std::visit(Overloaded{
-                        [&](const GatewayCommand& command) {
-                          Json fields = with(command_fields(command, digest_of(command)), "body", {});
-                          if (CommandBody body; read_body(command, body)) {
-                            fields["body"] = json_of(body);
-                            for (const Call& call : body.calls)
-                              fields["keys"].push_back(test.key_text(call.key));
-                          }
-                          return fields;
-                        },
-                        [&](const NumberedCommand& command) {
-                          return with(command_fields(command, command.digest()), "action",
-                                      action_of<NumberedAction>(command.action));
-                        },
-                        [&](const StopCommand& command) {
-                          return with(command_fields(command, digest_of(command)), "action",
-                                      action_of<StopAction>(command.action));
-                        },
-                        [&](const ClerkCommand& command) {
-                          return with(command_fields(command, digest_of(command)), "action",
-                                      action_of<ClerkAction>(command.action));
-                        },
-                        [](const auto& other) { return json_of(other); },
-                    },
-                    input);
+  return std::visit(
+      Overloaded{
+          [&](const GatewayCommand& command) {
+            Json fields = with(command_fields(command, digest_of(command)), "body", {});
+            if (CommandBody body; read_body(command, body)) {
+              fields["body"] = json_of(body);
+              for (const Call& call : body.calls) fields["keys"].push_back(test.key_text(call.key));
+            }
+            return fields;
+          },
+          [&](const NumberedCommand& command) {
+            return with(command_fields(command, command.digest()), "action",
+                        action_of<NumberedAction>(command.action));
+          },
+          [&](const StopCommand& command) {
+            return with(command_fields(command, digest_of(command)), "action",
+                        action_of<StopAction>(command.action));
+          },
+          [&](const ClerkCommand& command) {
+            return with(command_fields(command, digest_of(command)), "action",
+                        action_of<ClerkAction>(command.action));
+          },
+          [](const Delegation& command) { return command_fields(command, digest_of(command)); },
+          [](const DelegatedCommand& command) { return command_fields(command, digest_of(command)); },
+          [](const auto& other) { return json_of(other); },
+      },
+      input);
 }
 
 Json fields_of(const LedgerOutput& output) {
@@ -277,11 +284,8 @@ std::vector<std::string> case_lines(std::string_view name, const TestLedger& tes
     line.update(more);
     lines.push_back(line.dump());
   };
-  std::vector<PublicKey> keys(test.shape().opening.gateways);
-  for (GatewayId gateway = 0; gateway < keys.size(); ++gateway)
-    keys[gateway] = TestLedger::public_key(gateway);
   add("start", {{"opening", json_of(test.shape().opening)},
-                {"keys", json_of(keys)},
+                {"keys", json_of(test.founding_keys())},
                 {"ring", json_of(test.shape().ring)},
                 {"ledger", json_of(TestLedger::ledger_id)}});
   Position position = 0;

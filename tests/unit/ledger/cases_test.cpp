@@ -937,5 +937,77 @@ TEST_F(MemberCases, AFundingThatNamesItsMemberReachesNoOther) {
   EXPECT_EQ(row(2).balance, 1003U);
 }
 
+using DelegationCases = LedgerCases;
+using fakes::delegation_numbered;
+
+TEST_F(DelegationCases, AnyHigherDelegationComesIntoForceWithoutASerial) {
+  const auto delegate = [&](const Delegation& next) { return test.give(next).disposition; };
+  EXPECT_EQ(delegate(delegation_numbered(1)), Disposition::too_early);
+  order(RaiseVersion{3});
+  EXPECT_EQ(delegate({1, {{2}}, 0, {4}}), Disposition::invalid);
+  EXPECT_EQ(delegate({1, {{2}}, 2, {4}}), Disposition::invalid);
+  EXPECT_EQ(delegate({1, {{2}, {2}}, 2, {4}}), Disposition::invalid);
+  EXPECT_EQ(delegate({1, {{2}}, 1, {2}}), Disposition::invalid);
+  EXPECT_EQ(delegate(delegation_numbered(3)), Disposition::executed);
+  EXPECT_EQ(delegate(delegation_numbered(3)), Disposition::already);
+  EXPECT_EQ(delegate({3, {{9}}, 1, {4}}), Disposition::undone);
+  EXPECT_EQ(delegate(delegation_numbered(2)), Disposition::undone);
+  const OperatorResult read = test.give(NumberedCommand{});
+  EXPECT_EQ(read.next_serial, 2U);
+  EXPECT_EQ(std::get<Delegation>(read.report), delegation_numbered(3));
+  EXPECT_EQ(test.journal().size(), 2U);
+}
+
+TEST_F(DelegationCases, OnlyTheDelegationInForceGivesOrdersAndARefusalWritesNothing) {
+  order(RaiseVersion{3});
+  const auto expect_refused = [&](const Delegation& under) {
+    const u64 size = test.journal().size();
+    const NumberedCommand funding = numbered_command(test.state().counters().next_serial, FundAccount{0, 5});
+    for (const auto& command : {decltype(DelegatedCommand::command){funding},
+                                {stop_command(SuspendMember{1})},
+                                {clerk_command({}, {}, CloseWindow{1})},
+                                {clerk_command({}, {}, ShowMember{1})}}) {
+      EXPECT_EQ(test.give(DelegatedCommand{under, command}).disposition, Disposition::not_admitted);
+      if (under.number > 0 || test.state().delegation().number == 0) continue;
+      EXPECT_EQ(std::visit([&](const auto& plain) { return test.give(plain); }, command).disposition,
+                Disposition::not_admitted);
+    }
+    EXPECT_EQ(test.journal().size(), size);
+  };
+  expect_refused({});
+  expect_refused(delegation_numbered(1));
+  test.give(delegation_numbered(1));
+  EXPECT_EQ(order(FundAccount{0, 5}), ok);
+  test.give(delegation_numbered(2));
+  expect_refused({});
+  expect_refused(delegation_numbered(1));
+  Delegation abandoned = delegation_numbered(2);
+  abandoned.officers[0] = {9};
+  expect_refused(abandoned);
+  EXPECT_EQ(order(FundAccount{0, 5}), ok);
+  suspend(1);
+  EXPECT_EQ(test.clerk(CloseWindow{1}).disposition, Disposition::executed);
+  EXPECT_EQ(row(0).balance, 1010U);
+}
+
+TEST_F(DelegationCases, OnlyTheRootRaisesTheVersion) {
+  order(RaiseVersion{3});
+  test.give(delegation_numbered(1));
+  EXPECT_EQ(
+      test.give(DelegatedCommand{delegation_numbered(1), numbered_command(2, RaiseVersion{4})}).disposition,
+      Disposition::not_admitted);
+  EXPECT_EQ(order(RaiseVersion{5}), invalid);
+}
+
+TEST_F(DelegationCases, TheClerkReadsBalancesFromVersion3On) {
+  EXPECT_EQ(test.clerk(ShowBalances{}).disposition, Disposition::too_early);
+  order(RaiseVersion{3});
+  const Position paid = done(1, MakeTransfer{10, 11, 7});
+  done(1, PlaceHold{{10, 11, 2}, 60});
+  EXPECT_EQ(std::get<BalancesReport>(test.clerk(ShowBalances{10}).report).balances,
+            (std::vector<BalanceReading>{{993, 2, active, paid}, {1007, 0, active, paid}}));
+  EXPECT_TRUE(std::get<BalancesReport>(test.clerk(ShowBalances{~u64{0}}).report).balances.empty());
+}
+
 }  // namespace
 }  // namespace keelhold

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/overloaded.hpp"
+#include "fakes/delegations.hpp"
 #include "protocol/query_source.hpp"
 #include "storage/fork_notice.hpp"
 #include "unit/replica/lone_replica.hpp"
@@ -352,6 +353,21 @@ TEST_F(OneReplica, TakesNoDoorsWordForWhoAsksAboutHistory) {
   EXPECT_FALSE(shows(far_door, other, signed_by(other, far_find)));
   EXPECT_TRUE(shows(far_door, keys.operator_key(0), signed_by(keys.operator_key(0), far_read)));
   EXPECT_FALSE(shows(far_door, owner, signed_by(owner, far_read)));
+}
+
+TEST_F(OneReplica, ShowsTheJournalToNoKeyThatIsDismissed) {
+  const auto shows_journal = [&](const SigningKey& asker) {
+    peers.messages.clear();
+    deliver(keys.identity(own_seat, Role::door),
+            ForwardedQuery{7, asker.public_key(), signed_by(asker, ReadJournal{1, 0, 1})});
+    return !std::get<JournalRun>(peers.sent<DoorLinkMessage, QueryReply>().at(0).reply).entries.empty();
+  };
+  execute({fakes::request_for(cluster, fakes::delegation(1))});
+  EXPECT_TRUE(shows_journal(fakes::officer_key(1)));
+  EXPECT_FALSE(shows_journal(keys.operator_key(0)));
+  execute({fakes::request_for(cluster, fakes::delegation(2))});
+  EXPECT_FALSE(shows_journal(fakes::officer_key(1)));
+  EXPECT_TRUE(shows_journal(fakes::officer_key(4)));
 }
 
 // The reply would share a link with votes.

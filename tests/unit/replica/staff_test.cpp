@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "fakes/test_cluster.hpp"
+#include "fakes/delegations.hpp"
 
 namespace keelhold {
 namespace {
@@ -12,8 +12,9 @@ using fakes::TestCluster;
 TEST(Staff, AreTheOperatorsAndThePresentWardens) {
   const TestCluster keys;
   Lease own = keys.identity(0).lease;
+  Delegation in_force;
   const auto admits = [&](const SigningKey& key, const SignedWardenList& shown = {}) {
-    return is_staff(keys.cluster(), own, key.public_key(), encode(shown));
+    return is_staff(keys.cluster(), own, in_force, key.public_key(), encode(shown));
   };
   EXPECT_TRUE(admits(TestCluster::operator_key(0)));
   EXPECT_TRUE(admits(TestCluster::warden_key(2)));
@@ -31,6 +32,11 @@ TEST(Staff, AreTheOperatorsAndThePresentWardens) {
   own.terms.wardens = list;
   EXPECT_TRUE(admits(successor));
   EXPECT_FALSE(admits(TestCluster::warden_key(2)));
+
+  EXPECT_FALSE(admits(fakes::officer_key(1)));
+  in_force = fakes::delegation(1);
+  EXPECT_TRUE(admits(fakes::officer_key(1)));
+  EXPECT_FALSE(admits(TestCluster::operator_key(0)));
 }
 
 }  // namespace
