@@ -150,6 +150,93 @@ paths:
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /v1/nacha:
+    post:
+      operationId: payNacha
+      summary: Pay a NACHA file's credits and returns, once
+      description: >
+        The file's origin, date, time and modifier are its key, which never expires. Send it again, at any gateway, until the answer is 200.
+        A 422 `bad-file` names the line and the field, or says why the file cannot be paid now. A decline is for good.
+      parameters:
+        - { name: debit, in: query, description: The paying account. Only a file of returns needs none., schema: { $ref: "#/components/schemas/Number" } }
+        - name: rest
+          in: query
+          description: You will hand `rest_file` to your ACH operator. Without this, a file is refused if the ledger cannot carry all its entries.
+          schema: { type: boolean }
+        - { name: dry_run, in: query, description: Check everything and send nothing., schema: { type: boolean } }
+        - $ref: "#/components/parameters/Gateway"
+      requestBody:
+        required: true
+        description: Up to 128 MiB.
+        content:
+          application/x-nacha:
+            schema: { type: string }
+      responses:
+        "200":
+          description: Each entry is in one of the six totals.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, gateway, paid, already_paid, declined, rest, offset, unpaid, declined_entries]
+                properties:
+                  name: { type: string, description: "The origin, date, time and modifier." }
+                  gateway: { type: integer, description: The book. }
+                  paid: { $ref: "#/components/schemas/Total" }
+                  already_paid: { $ref: "#/components/schemas/Total", description: By another request. }
+                  declined: { $ref: "#/components/schemas/Total" }
+                  rest: { $ref: "#/components/schemas/Total" }
+                  offset: { $ref: "#/components/schemas/Total", description: "Debits at your own bank, which are yours to post." }
+                  unpaid: { $ref: "#/components/schemas/Total", description: Only in a dry run. }
+                  declined_entries:
+                    description: The first 1,000.
+                    type: array
+                    items:
+                      type: object
+                      required: [line, trace, amount, reason, position]
+                      properties:
+                        line: { type: integer }
+                        trace: { type: string }
+                        amount: { $ref: "#/components/schemas/Amount" }
+                        reason: { type: string }
+                        position: { $ref: "#/components/schemas/Number" }
+                  rest_file: { type: string, description: "NACHA, if there is a rest. Every answer has the same, so hand it on once." }
+                  returns_file: { type: string, description: "NACHA, if there are declines: the declined credits as returns." }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/windows/{n}/nacha:
+    get:
+      operationId: exportNacha
+      summary: Get a closed window's incoming payments and returns as a NACHA file
+      description: A window that is open, or not your member's, gets a 422 `bad-file`.
+      parameters:
+        - { name: "n", in: path, required: true, schema: { $ref: "#/components/schemas/Number" } }
+      responses:
+        "200":
+          description: The file, and what it cannot say.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [window, entries, left_out, file]
+                properties:
+                  window: { $ref: "#/components/schemas/Number" }
+                  entries: { $ref: "#/components/schemas/Total" }
+                  left_out:
+                    description: Money that has come, and is not in the file. Post it from the feed, or return it.
+                    type: array
+                    items:
+                      type: object
+                      required: [position, amount, detail]
+                      properties:
+                        position: { $ref: "#/components/schemas/Number" }
+                        amount: { $ref: "#/components/schemas/Number" }
+                        detail: { type: string }
+                  file: { type: string }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /v1/answers:
     post:
       operationId: answer
@@ -1292,6 +1379,7 @@ components:
             - urn:keelhold:problem:wrong-gateway           # 421
             - urn:keelhold:problem:no-index                # 421
             - urn:keelhold:problem:bad-field               # 422
+            - urn:keelhold:problem:bad-file                # 422
             - urn:keelhold:problem:idempotency-key-reused  # 422
             - urn:keelhold:problem:ledger-version          # 422
             - urn:keelhold:problem:not-listed              # 422

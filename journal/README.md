@@ -185,6 +185,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Choosing a door: a score, a hedge, canaries and ejection](choosing-a-door.md) (superseded)
 - [Clearing for members: paths, clients and commands](clearing-for-members.md)
 - [Holds, returns, caps and windows](clearing-rules.md)
+- [Commands keep the keys that they have read](commands-keep-their-keys.md)
 - [An entry that hides each side from the other](entry-format.md)
 - [Executing format 2 on one thread](executing-format-2.md)
 - [Finding a door again after a blackout](finding-a-door-again.md)
@@ -198,6 +199,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Idempotency keys in the journal](keys-in-the-journal.md)
 - [The live state is its own snapshot](ledger-pages.md)
 - [A lost answer does not make payments wait for history](lost-answers.md)
+- [Paying a NACHA file once](nacha-files.md)
 - [No dials for lateness: a gateway keeps f+1 doors open](no-dials-for-lateness.md)
 - [Old idempotency keys need no import](old-keys.md)
 - [One door, or f+1 at once?](one-door-or-several.md)

@@ -6,6 +6,7 @@
 #include "client/client_loop.hpp"
 #include "client/core/gateway.hpp"
 #include "os/cluster_files.hpp"
+#include "os/disk_files.hpp"
 
 using namespace keelhold;
 
@@ -19,10 +20,14 @@ Expected<> pay(const char* genesis_file, const char* key_file, const char* idemp
   KEELHOLD_TRY(cluster);
   const auto key = load_key(key_file);
   KEELHOLD_TRY(key);
+  // The keys that it has read from the journal. It is only a cache, which `keelhold gateway` shares.
+  const std::filesystem::path state = std::filesystem::absolute(genesis_file).replace_filename("gateways");
+  const auto key_files = open_disk_files(state / "keys");
+  KEELHOLD_TRY(key_files);
   ClientLoop client(*cluster, *key);
   Gateway gateway(gateway_id, *key, client.trust(), client.loop(), client.links());
-  // It reads as much of the book as the key needs: a minute for a new UUIDv7, and 31 days for any other text.
-  BookPayer& payer = gateway.open_book({.book = gateway_id, .reach = max_key_lead});
+  // It reads what the cache lacks, as far as the key needs: a minute for a new UUIDv7, and 31 days for any other text.
+  BookPayer& payer = gateway.open_book({.book = gateway_id, .reach = max_key_lead}, key_files->get());
 
   constexpr Duration patience = 30s;
   if (!client.run_until(gateway, [&] { return !payer.refusal(); }, client.now() + patience)) {
@@ -46,6 +51,9 @@ Expected<> pay(const char* genesis_file, const char* key_file, const char* idemp
   if (answer->status != PayStatus::decided)
     return failure("the outcome is unknown: run this again, with the same key");
   fmt::print("transfer {}: {}\n", answer->result.id, to_string(answer->result.verdict));
+
+  payer.save_keys();
+  client.run_until(gateway, [&] { return !payer.has_unsaved_keys(); }, client.now() + history_timeout);
 
   std::optional<ReadReply<AccountReply>> account;
   gateway.balance(own_account, client.now() + patience, [&](auto read) { account = std::move(read); });

@@ -208,10 +208,24 @@ void add_stop(CLI::App& command, std::optional<Position>& stop) {
       ->type_name("POSITION|none");
 }
 
-Expected<Position> last_stop_of(GatewayId gateway, const Cluster& cluster, const DraftOptions& options) {
+// Reads the gateway's last stop, and warns if nothing bounds what its key could pay to other members.
+Expected<Position> prepare_admission(const AdmitGateway& admit, bool is_limited, const Cluster& cluster,
+                                     const DraftOptions& options, Output& output) {
   return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<Position> {
-    return desk.gateway(gateway).map(
-        [](const auto& report) { return report ? report->last_stop : no_position; });
+    const auto member = desk.member(admit.institution);
+    KEELHOLD_TRY(member);
+    if (const auto& reading = *member; reading && !reading->limits.net_debit_cap && !is_limited) {
+      const std::string warning = fmt::format(
+          "institution {} has no net debit cap, and this order gives the key no --max-paid: see `keelhold "
+          "admin "
+          "set-limits`",
+          admit.institution);
+      output.json["warning"] = warning;
+      output.say("Warning: {}.", warning);
+    }
+    return desk.gateway(admit.gateway).map([](const auto& report) {
+      return report ? report->last_stop : no_position;
+    });
   });
 }
 
@@ -316,11 +330,13 @@ Action admit_gateway_command(CLI::App& command) {
   };
   return motion_action(
       command,
-      [serial, admit, named, action_after, &command](const Cluster& cluster, const DraftOptions& options,
-                                                     Output& output) -> Expected<Matter> {
+      [serial, admit, named, narrowing, action_after, &command](
+          const Cluster& cluster, const DraftOptions& options, Output& output) -> Expected<Matter> {
         const bool is_offline = *serial != 0 && !options.motion_file.empty();
-        const Expected<Position> stop = *named || is_offline ? named->value_or(no_position)
-                                                             : last_stop_of(admit->gateway, cluster, options);
+        const bool is_limited = narrowing->max_paid || !narrowing->rights.value_or(Rights()).pay;
+        const Expected<Position> stop = *named || is_offline
+                                            ? named->value_or(no_position)
+                                            : prepare_admission(*admit, is_limited, cluster, options, output);
         if (stop) return draft_order(command, {*serial, action_after(*stop)}, cluster, options, output);
         if (*serial == 0) return failure("the order was not sent: {}", stop.error().message);
         output.json["outcome"] = "unknown";

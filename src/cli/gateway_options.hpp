@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cli/acting_gateway.hpp"
 #include "cli/options.hpp"
+#include "client/acting_gateway.hpp"
 
 namespace keelhold::cli {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/acting_gateway.hpp"
+#include "client/acting_gateway.hpp"
 #include "gateway/old_key_file.hpp"
 #include "gateway/transfer_name.hpp"
 

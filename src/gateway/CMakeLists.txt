@@ -1,1 +1,1 @@
-keelhold_layer(gateway USES keelhold_client keelhold_http ${sqlite_archive})
+keelhold_layer(gateway USES keelhold_client keelhold_http keelhold_nacha ${sqlite_archive})

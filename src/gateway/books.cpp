@@ -48,6 +48,12 @@ Expected<> Books::begin(const Readings& readings) {
   return {};
 }
 
+std::optional<u64> Books::admissions() const {
+  u64 newest = admissions_;
+  for (const auto& [id, book] : books_) newest = std::max(newest, book.payer.admissions());
+  return default_ ? std::optional(newest) : std::nullopt;
+}
+
 void Books::check(BookId id, Time deadline, const std::function<void(const OrProblem<>&)>& done) {
   if (id == gateway_.id() || usable_.contains(id)) return done({});
   read_book(id, deadline, [done](const auto& reading) { done(reading.map([](const auto& /*book*/) {})); });

@@ -46,6 +46,9 @@ class Books {
   bool is_default_in_doubt() const { return is_default_in_doubt_; }
   const std::map<BookId, Book>& opened() const { return books_; }
 
+  // The newest count of this gateway's admissions that it has seen. Nothing until the cluster has answered.
+  std::optional<u64> admissions() const;
+
   // Whether the member may use the book. This reads none of its keys.
   void check(BookId id, Time deadline, const std::function<void(const OrProblem<>&)>& done);
   void open(BookId id, Time deadline, std::function<void(const OrProblem<const Book*>&)> done);

@@ -10,6 +10,7 @@
 
 namespace keelhold {
 
+class NachaDesk;
 struct Exchange;
 
 // Answers about the member's past. See src/index.
@@ -33,6 +34,7 @@ struct Backend {
   IndexedReads* index = nullptr;  // null without --index
   std::function<Time()> certificate_expiry = [] { return never; };
   std::size_t connections = 0;  // that the server takes at once
+  NachaDesk* nacha = nullptr;
   ServiceCounts traffic;
   std::multiset<RoutingNumber> awaited_payees;  // one for each request that waits for an offer's end
 
@@ -54,6 +56,8 @@ using Endpoint = void(const HttpRequest& request, Exchange exchange);
 // calls.cpp
 Endpoint post_transfer, post_batch, post_cancellation, post_capture, post_void, post_return, post_accounts,
     post_account_state, post_payment, post_answers;
+// nacha_files.cpp
+Endpoint post_nacha, get_window_as_nacha;
 // look_ups.cpp
 Endpoint get_transfer, get_receipt;
 // events.cpp

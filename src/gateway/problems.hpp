@@ -20,10 +20,12 @@ inline constexpr ProblemType wrong_method{405, "wrong-method", "This path takes 
 inline constexpr ProblemType already_decided{409, "already-decided", "The key has a verdict already"};
 inline constexpr ProblemType cursor_lost{409, "cursor-lost", "The feed does not have that place"};
 inline constexpr ProblemType wrong_media_type{415, "wrong-media-type", "The body must be application/json"};
+inline constexpr ProblemType not_nacha{415, wrong_media_type.name, "The body must be application/x-nacha"};
 inline constexpr ProblemType wrong_host{421, "wrong-host", "This gateway serves only its own machine"};
 inline constexpr ProblemType wrong_gateway{421, "wrong-gateway", "This gateway may not use that book"};
 inline constexpr ProblemType no_index{421, "no-index", "This gateway keeps no index"};
 inline constexpr ProblemType bad_field{422, "bad-field", "A field is missing, unknown or wrong"};
+inline constexpr ProblemType bad_file{422, "bad-file", "The file cannot be paid or made"};
 inline constexpr ProblemType key_reused{422, "idempotency-key-reused",
                                         "The Idempotency-Key stands for other transfers"};
 inline constexpr ProblemType ledger_version{422, "ledger-version", "The ledger's version does not have that"};

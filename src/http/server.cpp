@@ -91,12 +91,12 @@ bool has_known_framing(const HttpRequest& request, unsigned version) {
 }
 
 // Nothing if the client has gone.
-std::optional<Problem> explain(const beast::error_code& error) {
+std::optional<Problem> explain(const beast::error_code& error, std::size_t body_limit) {
   if (error == http::error::body_limit || error == http::error::header_limit ||
       error == http::error::buffer_overflow) {
     return Problem{error == http::error::body_limit ? too_large : headers_too_large,
                    fmt::format("Keep the body within {} bytes, and the headers within {}.",
-                               HttpServer::most_body_bytes, HttpServer::most_header_bytes)};
+                               body_limit, HttpServer::most_header_bytes)};
   }
   if (error == http::error::bad_transfer_encoding)
     return Problem{bad_http, "Give either a Content-Length, or in HTTP/1.1 just `Transfer-Encoding: chunked`."};
@@ -166,9 +166,9 @@ awaitable<beast::error_code> read_part(Stream& stream, beast::flat_buffer& buffe
 
 template <class Stream>
 awaitable<beast::error_code> receive(Stream& stream, beast::flat_buffer& buffer, Parser& parser,
-                                     HttpRequest& request) {
+                                     const HttpCapacity& capacity, HttpRequest& request, std::size_t& body_limit) {
   parser.header_limit(HttpServer::most_header_bytes);
-  parser.body_limit(HttpServer::most_body_bytes);
+  parser.body_limit(std::numeric_limits<u64>::max());  // until the head has chosen one
   beast::get_lowest_layer(stream).expires_after(HttpServer::patience);
   const beast::error_code error = co_await read_part(stream, buffer, parser);
   if (error) co_return error;
@@ -176,6 +176,9 @@ awaitable<beast::error_code> receive(Stream& stream, beast::flat_buffer& buffer,
   if (!head) co_return http::error::bad_target;
   if (!has_known_framing(*head, parser.get().version())) co_return http::error::bad_transfer_encoding;
   request = std::move(*head);
+  if (capacity.body_limit) body_limit = capacity.body_limit(request);
+  if (parser.content_length().value_or(0) > body_limit) co_return http::error::body_limit;
+  parser.body_limit(body_limit);
   if (parser.get().version() >= 11 && beast::iequals(parser.get()[http::field::expect], "100-continue")) {
     http::response<http::empty_body> go_on(http::status::continue_, parser.get().version());
     co_await http::async_write(stream, go_on, use_awaitable);
@@ -204,9 +207,10 @@ std::shared_ptr<asio::ssl::context> context_of(const HttpsIdentity& identity) {
 // A connection that fails throws, which ends its coroutine and nothing else. Each is served by one thread,
 // which alone touches its socket. The first thread also accepts, and decides whose turn it is.
 struct HttpServer::State : std::enable_shared_from_this<State> {
-  State(EventLoop& answering, Handler handle, HttpCapacity capacity)
+  State(EventLoop& answering, Handler handle, HttpCapacity given)
       : loop(answering),
         handler(std::move(handle)),
+        capacity(std::move(given)),
         max_connections(capacity.connections),
         contexts(capacity.threads) {}
 
@@ -384,9 +388,10 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     for (bool keep_alive = true; keep_alive;) {
       Parser parser;
       HttpRequest request;
-      const beast::error_code error = co_await receive(stream, buffer, parser, request);
+      std::size_t body_limit = HttpServer::most_body_bytes;
+      const beast::error_code error = co_await receive(stream, buffer, parser, capacity, request, body_limit);
       if (error) {
-        const auto reason = explain(error);
+        const auto reason = explain(error, body_limit);
         if (!reason) co_return;
         HttpResponse refusal = reason->response();
         co_return co_await send(stream, std::move(refusal), false);
@@ -437,6 +442,7 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
 
   EventLoop& loop;
   Handler handler;
+  const HttpCapacity capacity;
   const std::size_t max_connections;
   std::shared_ptr<asio::ssl::context> tls;  // the first thread's alone
   std::size_t accepted = 0;                 // likewise
@@ -458,7 +464,7 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
 Expected<std::unique_ptr<HttpServer>> HttpServer::open(EventLoop& loop, const Address& address,
                                                        const std::optional<HttpsFiles>& https,
                                                        Handler handler, HttpCapacity capacity) {
-  auto state = std::make_shared<State>(loop, std::move(handler), capacity);
+  auto state = std::make_shared<State>(loop, std::move(handler), std::move(capacity));
   if (https) {
     const auto identity = load_https_identity(*https);
     KEELHOLD_TRY(identity);

@@ -12,6 +12,9 @@ struct HttpCapacity {
   // When this many are being served, a new one displaces an idle one of a source address that holds more than
   // its own. Otherwise it waits its turn.
   std::size_t connections = 512;
+  // For a request whose body has not been read. It runs on the server's threads. Without it, the limit is
+  // HttpServer::most_body_bytes.
+  std::function<std::size_t(const HttpRequest& head)> body_limit;
 };
 
 // HTTP/1.1 on threads of its own, so that no client's pace or handshakes hold up the loop that answers.

@@ -1,7 +1,7 @@
 #include "payroll/payroll.hpp"
 
-#include "client/core/dated_key.hpp"
 #include "client/text_forms.hpp"
+#include "payroll/lasting_keys.hpp"
 
 namespace keelhold {
 namespace {
@@ -38,7 +38,7 @@ std::string PayrollName::key_of_batch(u64 index) const {
   std::string key = fmt::format("pay-file/{}/{}", text_, index);
   const auto date = not_before();
   if (!date) return key;
-  return dated_key(*date, std::bit_cast<std::array<u64, 2>>(halves_of(sha256({bytes_of(key)})).first));
+  return dated_key_for(key, *date);
 }
 
 std::string_view to_string(RowStatus status) {

@@ -134,3 +134,4 @@ def test_the_demo_has_a_console_and_ends_an_attack():
     assert re.search(r"(?s)ATTACK.*OVER.*1500 of 1500 requests were answered", story), story
     assert re.search(r"the container seat\d-replica\d is destroyed, and made anew", story), story
     assert re.search(r"(?s)member_suspended.*balance 6000, net -4000 +equal to the ledger.*the nets add up to 0", story), story
+    assert re.search(r"(?s)3 paid.*3 already_paid.*rejected as AC01.*GRACE HOPPER, returned(.*the statement adds up){3}", story), story

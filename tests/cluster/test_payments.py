@@ -127,7 +127,9 @@ def test_rights_of_keys_and_tokens(bank, new_gateway):
     assert admit("--rights", "read")["outcome"] == "ok"
     assert said(gateway.pay("e", 0, 1, 1)) == "no-right"
 
-    assert admit("--rights", "read")["outcome"] == admit()["outcome"] == "ok"
+    narrowed, unchanged = admit("--rights", "read"), admit()
+    assert narrowed["outcome"] == unchanged["outcome"] == "ok"
+    assert "warning" not in narrowed and "no net debit cap" in unchanged["warning"]
     as_teller = "--gateway", 8, "--key", bank.home / "teller"
     for _ in range(2):
         assert "lacks the right `pay`" in bank.json("transfer", 0, 1, 1, *as_teller, check=False)["error"]

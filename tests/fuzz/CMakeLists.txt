@@ -7,3 +7,4 @@ execute_process(
 target_link_libraries(keelhold-fuzz PRIVATE keelhold_sim keelhold_test_ledger keelhold_gateway keelhold_audit keelhold_console keelhold_bench ${libfuzzer})
 keelhold_use_precompiled(keelhold-fuzz layers)
 target_compile_definitions(keelhold-fuzz PRIVATE EXAMPLE_PLAN="${CMAKE_SOURCE_DIR}/deploy/cluster.toml")
+set_source_files_properties(nacha.cpp PROPERTIES COMPILE_DEFINITIONS NACHA_FIXTURES="${CMAKE_SOURCE_DIR}/tests/fixtures/nacha")

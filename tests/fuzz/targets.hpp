@@ -17,6 +17,7 @@ std::vector<Target> file_targets();
 std::vector<Target> text_targets();
 std::vector<Target> cluster_targets();
 std::vector<Target> ledger_targets();
+Target nacha_target();
 
 // Takes a value off the front, or gives zero once the input has run out.
 template <codec::Raw T>

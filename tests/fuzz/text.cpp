@@ -159,7 +159,8 @@ std::vector<Target> text_targets() {
           {"configuration", run_configuration, configuration_examples},
           {"receipt", run_receipt, receipt_examples},
           {"motion", run_motion, motion_examples},
-          {"http-api", run_http_api, http_api_examples}};
+          {"http-api", run_http_api, http_api_examples},
+          nacha_target()};
 }
 
 }  // namespace keelhold::fuzz

@@ -5,6 +5,7 @@ from .events import (AccountEvent, DeclinedEvent, Event, EventPage, FundingEvent
                      WindowEvent)
 from .gateway import Gateway
 from .key import new_key
+from .nacha import NachaExport, NachaReport
 from .outcomes import (Accept, AlreadyDecided, Declined, Discarded, Hold, Opened, Payment, Pending, Reject, Routed, RoutedPayment, Settled,
                        StateChanged, Unknown, Voided)
 from .past import Found, Hit, PastBalance, Statement, StatementEntry
@@ -18,5 +19,5 @@ __all__ = [
     "OtherEvent", "Party", "Payment", "PaymentEvent", "Pending", "ProblemError", "Proof", "ReceiptError", "Reject", "Rights", "Routed",
     "RoutedPayment", "Settled", "StateChanged", "StatementLine", "Total", "UnavailableError", "Unknown", "Voided", "Window", "WindowEvent",
     "Found", "Hit", "PastBalance", "Statement", "StatementEntry",
-    "new_key", "verify_receipt",
+    "NachaExport", "NachaReport", "new_key", "verify_receipt",
 ]

@@ -9,6 +9,7 @@ from urllib.parse import quote, urlencode
 from .echoes import check_answer, check_payment, check_reading, check_verdict
 from .events import Event, EventPage
 from .forms import Json, answer_json, digits, event_from, outcome_from, page_from, payment_json, routed_json, structure
+from .nacha import NachaExport, NachaReport
 from .outcomes import (Accept, AlreadyDecided, Declined, Discarded, Hold, Opened, Outcome, Payment, Pending, Reject, Routed, RoutedPayment,
                        Settled, StateChanged, Unknown, Voided)
 from .past import PastReads
@@ -21,6 +22,9 @@ NoSuccess = Declined | Discarded | Unknown
 LINES_PER_PAGE = 200
 EVENTS_PER_PAGE = 1000
 FOLLOW_WAIT = 20
+# How much longer than other requests a NACHA file may take.
+NACHA_BYTES_PER_SECOND = 1_000_000
+NACHA_EXPORT_SECONDS = 120
 # After a poll has failed, a follower's wait is halved. It then takes 70 polls to double again.
 FOLLOW_WAIT_GROWTH = 1.01
 
@@ -69,6 +73,23 @@ class Gateway(PastReads):
         body = routed_json(payment)
         attempts = self._post("/v1/payments", key, body, lambda json: _expect(check_payment(json, body), Routed), payment.wait or 0)
         return _outcome_of(attempts, attempts.answer)
+
+    def pay_nacha(self, file: bytes, *, debit: int | None = None, rest: bool = False, dry_run: bool = False) -> NachaReport | Unknown:
+        """Pays a NACHA file once, however often it is sent. With `rest`, you undertake to hand `rest_file` to your ACH operator."""
+        if not isinstance(file, bytes):
+            raise TypeError("Give the file's bytes.")
+        query = {"rest": str(rest).lower(), "dry_run": str(dry_run).lower()} | ({} if debit is None else {"debit": digits(debit)})
+        attempts = self._transport.insist(f"/v1/nacha?{urlencode(query)}", lambda json: structure(json, NachaReport), body=file,
+                                          lasts=len(file) // NACHA_BYTES_PER_SECOND)
+        if attempts.refusal and attempts.count == 1 and attempts.refusal.status == 422:
+            raise attempts.refusal
+        return _outcome_of(attempts, attempts.answer)
+
+    def export_nacha(self, window: int) -> NachaExport:
+        """The payments and returns that came in a closed window."""
+        return self._answer_of(self._transport.insist(
+            f"/v1/windows/{digits(window)}/nacha", lambda json: structure(check_reading(json, {"window": digits(window)}), NachaExport),
+            lasts=NACHA_EXPORT_SECONDS))
 
     def answer(self, key: str, answers: Iterable[Accept | Reject]) -> Sequence[Settled | Voided | NoSuccess]:
         """Ends up to 1,000 offers to your member. Credit a customer only once its acceptance is Settled."""

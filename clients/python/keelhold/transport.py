@@ -75,13 +75,15 @@ class Transport:
 
     def insist(self, path: str, parse: Callable[[Any], T], *, key: str | None = None, body: object = None, wait: int = 0,
                lasts: int = 0) -> Attempts[T]:
-        """Repeats a request until it gets a 200 or is refused, or patience ends. With a key it is a POST.
+        """Repeats a request until it gets a 200 or is refused, or patience ends. With a key, or a NACHA file's bytes, it is a POST.
 
         Only the first attempt asks the gateway to `wait`, since a proxy may have cut it off for that. A body that makes the gateway
         wait says in `lasts` for how many seconds.
         """
         headers = {} if key is None else {"Idempotency-Key": key, "Content-Type": "application/json"}
         content = None if key is None else json.dumps(body).encode()
+        if isinstance(body, bytes):
+            headers, content = {"Content-Type": "application/x-nacha"}, body
         deadline = time.monotonic() + self._patience + wait + lasts
         attempts: Attempts[T] = Attempts()
         pause, turn = FIRST_PAUSE, self._current

@@ -3,6 +3,7 @@
 import { randomUUID } from "node:crypto";
 
 import { type Fields, isAbout, isAboutPayment } from "./echoes.js";
+import type { NachaExport, NachaOptions, NachaReport } from "./nacha.js";
 import { checkOptions } from "./options.js";
 import { PastReads } from "./past.js";
 import { type Request, send } from "./send.js";
@@ -46,6 +47,9 @@ const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const LINES_PER_PAGE = 200;
 // Longer than a gateway's default timeout, so that only one that hangs is given up.
 const ATTEMPT_MS = 15_000;
+// How much longer than other requests a NACHA file may take.
+const NACHA_BYTES_PER_SECOND = 1_000_000;
+const NACHA_EXPORT_SECONDS = 120;
 const FOLLOW_WAIT_SECONDS = 20;
 // After a poll has failed, a follower's wait is halved. It then takes 70 polls to double again.
 const FOLLOW_WAIT_GROWTH = 1.01;
@@ -105,6 +109,25 @@ export class Gateway extends PastReads {
     const fits = isOutcomeOf({ ...payment }, isAboutPayment);
     const result = await this.post("/v1/payments", key, via, payment, fits, Number(payment?.wait) || 0);
     return outcomeOf(result, result.reply?.body);
+  }
+
+  /** Pays a NACHA file once, however often it is sent. After `unknown`, send it again. */
+  async payNacha(file: Uint8Array | string, options: NachaOptions & Via = {}): Promise<NachaReport | { status: "unknown"; detail: string }> {
+    checkOptions(options, ["debit", "rest", "dryRun", "gateway"]);
+    if (typeof file !== "string" && !(file instanceof Uint8Array)) throw new TypeError("Give the file's bytes, or its text.");
+    const query = new URLSearchParams({ rest: String(options.rest ?? false), dry_run: String(options.dryRun ?? false) });
+    if (options.debit !== undefined) query.set("debit", String(options.debit));
+    const fields = { ...gatewayHeader("gateway" in options ? { gateway: options.gateway } : {}), "Content-Type": "application/x-nacha" };
+    const lasts = file.length / NACHA_BYTES_PER_SECOND;
+    const result = await this.insist(`/v1/nacha?${query}`, has("declined_entries"), "POST", fields, new Blob([file]), 0, lasts);
+    if (result.attempts === 1 && result.refusal?.problem.status === 422) throw result.refusal;
+    return outcomeOf(result, result.reply?.body);
+  }
+
+  /** The payments and returns that came in a closed window. */
+  async exportNacha(window: bigint): Promise<NachaExport> {
+    const [path, fits] = [`/v1/windows/${encodeURIComponent(String(window))}/nacha`, both(has("file"), echoes("window", window))];
+    return this.answerOf(await this.insist(path, fits, "GET", {}, undefined, 0, NACHA_EXPORT_SECONDS));
   }
 
   /** Ends up to 1,000 offers to your member. Credit a customer only once its acceptance is `settled`. */
@@ -278,7 +301,7 @@ export class Gateway extends PastReads {
    * A body that makes the gateway wait says in `lasts` for how many.
    */
   private async insist(
-    path: string, fits: Fits, method: string, fields: Record<string, string>, body?: string, wait = 0, lasts = 0,
+    path: string, fits: Fits, method: string, fields: Record<string, string>, body?: string | Blob, wait = 0, lasts = 0,
   ): Promise<Attempts> {
     const { token, patienceMs = 60_000, attemptMs = ATTEMPT_MS } = this.options;
     const headers = token === undefined ? fields : { ...fields, Authorization: `Bearer ${token.trim()}` };

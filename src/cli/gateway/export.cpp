@@ -1,7 +1,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "cli/gateway/nacha_commands.hpp"
 #include "cli/index_options.hpp"
+#include "client/text_forms.hpp"
 #include "os/descriptor.hpp"
 
 namespace keelhold::cli {
@@ -121,6 +123,21 @@ Expected<> export_statement(ExportOptions& options, Output& output) {
   return {};
 }
 
+Expected<> run(ExportOptions& options, Output& output) {
+  const auto given = [&](const char* name) {
+    const auto found = options.values.find(name);
+    return found != options.values.end() ? found->second : std::string();
+  };
+  if (given("format") != "nacha") return export_statement(options, output);
+  const auto window = parse_canonical_number(given("window"));
+  if (!window || !options.gateway || options.account || !(given("from") + given("to")).empty())
+    return failure(
+        "a NACHA file is of a member's whole window: give --gateway and --window, and no --account, --from "
+        "or --to");
+  if (!given("currency").empty() && given("currency") != "USD") return failure("a NACHA file is in USD");
+  return export_nacha(options, *window, options.file, output);
+}
+
 }  // namespace
 
 Action export_command(CLI::App& command) {
@@ -129,12 +146,14 @@ Action export_command(CLI::App& command) {
   options->add_index(command);
   add_number(command, "--account", options->account, "The account whose statement to write");
   options->add_period(command);
-  options->add_parameter(command, "format", "csv, which is the default, or camt.053");
+  options->add_parameter(
+      command, "format",
+      "csv, which is the default; camt.053; or nacha, for all payments that came in a window");
   options->add_parameter(command, "currency",
                          "The ledger's, such as USD. Amounts then have their decimals. camt.053 needs it");
   command.add_option("--output", options->file,
                      "Write this file, once it is whole (default: standard output)");
-  return [options](Output& output) { return export_statement(*options, output); };
+  return [options](Output& output) { return run(*options, output); };
 }
 
 }  // namespace keelhold::cli

@@ -4,6 +4,7 @@
 #include "client/text_forms.hpp"
 #include "cluster/signals.hpp"
 #include "gateway/certificate_watch.hpp"
+#include "gateway/nacha_files.hpp"
 #include "gateway/service.hpp"
 #include "http/server.hpp"
 #include "index/index_service.hpp"
@@ -134,15 +135,18 @@ Expected<> serve(const ServeOptions& options, Output& output) {
     KEELHOLD_TRY(office);
     index = std::make_unique<IndexService>(client.loop(), std::move(*office), options.timeout());
   }
+  NachaDesk nacha(client.loop(), {*local, id, **key_files, options.timeout()});
+  HttpCapacity capacity = options.capacity;
+  capacity.body_limit = [&access](const HttpRequest& head) { return body_limit_for(head, *access); };
   const HttpServer* listening = nullptr;
   Service service({client.loop(), gateway, books, acting.payments, cluster, index.get(),
-                   [&] { return listening->certificate_expiry(); }, options.capacity.connections},
+                   [&] { return listening->certificate_expiry(); }, options.capacity.connections, &nacha},
                   *access, options.timeout());
 
   const auto server = HttpServer::open(
       client.loop(), *address, options.has_tls() ? std::optional(options.https) : std::nullopt,
       [&](const HttpRequest& request, Respond respond) { service.handle(request, std::move(respond)); },
-      options.capacity);
+      capacity);
   KEELHOLD_TRY(server);
   listening = server->get();
   std::optional<CertificateWatch> certificate;

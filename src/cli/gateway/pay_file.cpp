@@ -1,9 +1,12 @@
+#include "cli/gateway/pay_file.hpp"
+
+#include "cli/gateway/nacha_commands.hpp"
 #include "cli/gateway/payroll_report.hpp"
 #include "cli/gateway/payroll_run.hpp"
-#include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
 #include "os/clock.hpp"
 #include "os/cluster_files.hpp"
+#include "os/disk_files.hpp"
 #include "payroll/row_marks.hpp"
 #include "payroll/saved_file.hpp"
 #include "payroll/sum_rows.hpp"
@@ -13,22 +16,6 @@ namespace {
 
 constexpr std::size_t max_file_bytes = 256 * mib;
 constexpr std::size_t reads_per_command = 1000;
-
-struct PayFileOptions : GatewayOptions {
-  std::filesystem::path file;
-  std::string name;
-  bool is_dry_run = false;
-  std::optional<u64> expected_count;
-  std::optional<u64> expected_sum;
-  std::optional<AccountId> debit;
-  std::vector<std::string> columns;
-  std::vector<std::string> unchecked_columns;
-  std::string currency;
-  std::string amount_format;
-  std::string encoding;
-  std::optional<BookId> book;
-  std::filesystem::path report;
-};
 
 Expected<PayrollLayout> layout_of(const PayFileOptions& options) {
   PayrollLayout layout{.debit = options.debit,
@@ -85,6 +72,8 @@ Expected<PayrollFile> load(const PayFileOptions& options, Output& output) {
   const auto text = load_text_of(options);
   KEELHOLD_TRY(text);
   auto file = read_payroll(*text, *layout);
+  if (!file && text->starts_with("101"))
+    return failure("{}. For NACHA, give --format nacha", file.error().message);
   const ControlTotal total = file ? report_file(*file, output) : ControlTotal();
   if (file && !file->bad_rows.empty())
     file = failure("nothing was sent, since {} rows are bad", file->bad_rows.size());
@@ -135,6 +124,8 @@ Expected<> settle(const PayFileOptions& options, const std::optional<PayrollName
                   Output& output) {
   const auto local = options.open();
   KEELHOLD_TRY(local);
+  const auto key_files = open_disk_files(local->key_cache_directory());
+  KEELHOLD_TRY(key_files);
   const auto opened = options.act_for(*local, payroll.rows().front().transfer.debit);
   KEELHOLD_TRY(opened);
   ActingGateway& acting = **opened;
@@ -148,12 +139,13 @@ Expected<> settle(const PayFileOptions& options, const std::optional<PayrollName
     // Not this gateway's own, so that a run at any other finds the same keys.
     const BookId book = options.book.value_or(member->first_book.value());
     output.json["gateway"] = book;
-    PayrollRun run(acting, book, *name, options.timeout(), payroll);
+    PayrollRun run(acting, **key_files, book, *name, options.timeout(), payroll);
     const ProgressBar bar;
     const auto show = [&] { bar.show(payroll.progress(), payroll.rows().size()); };
     KEELHOLD_TRY(run.catch_up(show));
     if (!options.is_dry_run) sent = run.pay(show);
     if (!sent) payroll.give_up();
+    if (sent) run.save_keys();
   }
   const Expected<> complete = report_payroll(payroll, output);
   const Expected<> written = options.report.empty() ? Expected<>() : write_report(payroll, options.report);
@@ -165,7 +157,27 @@ Expected<> settle(const PayFileOptions& options, const std::optional<PayrollName
   return options.is_dry_run ? check_funds(payroll, acting, options.timeout(), output) : Expected<>();
 }
 
+// No file that a run writes may replace another that it names.
+Expected<> check_outputs(const PayFileOptions& options) {
+  std::error_code missing;
+  std::vector<std::filesystem::path> taken;
+  for (const auto& [flag, path] : {std::pair("--report", options.report), std::pair("--rest", options.rest),
+                                   std::pair("--returns", options.returns)}) {
+    if (path.empty()) continue;
+    if (equivalent(options.file, path, missing)) return failure("{} would overwrite the payroll", flag);
+    if (const auto old = symlink_status(path, missing); is_symlink(old) || is_other(old))
+      return failure("{} would replace a link, a pipe or a device: name a plain file", flag);
+    taken.push_back(weakly_canonical(absolute(path, missing), missing));
+    if (std::ranges::count(taken, taken.back()) > 1) return failure("{} needs a file of its own", flag);
+  }
+  return {};
+}
+
 Expected<> run(const PayFileOptions& options, Output& output) {
+  KEELHOLD_TRY(check_outputs(options));
+  if (options.format == "nacha") return pay_nacha(options, output);
+  if (!options.rest.empty() || !options.returns.empty())
+    return failure("--rest and --returns take --format nacha");
   const auto name = PayrollName::parse(options.name);
   if (!name && !(options.is_dry_run && options.name.empty())) {
     return failure(
@@ -173,11 +185,6 @@ Expected<> run(const PayFileOptions& options, Output& output) {
         "{:.10}-salaries. Runs with one name pay each row once",
         format_time(Clock().now()));
   }
-  std::error_code missing;
-  if (std::filesystem::equivalent(options.file, options.report, missing))
-    return failure("--report would overwrite the payroll");
-  if (const auto old = symlink_status(options.report, missing); is_symlink(old) || is_other(old))
-    return failure("--report would replace a link, a pipe or a device: name a plain file");
   auto file = load(options, output);
   KEELHOLD_TRY(file);
   Payroll payroll(std::move(file->rows));
@@ -191,8 +198,15 @@ Action pay_file_command(CLI::App& command) {
   command
       .add_option("file", options->file,
                   "CSV with the columns debit, credit and amount, and any of reference, end_to_end_id, "
-                  "remittance and credit_member")
+                  "remittance and credit_member; or a NACHA file")
       ->required();
+  command.add_option("--format", options->format, "The file's")
+      ->check(CLI::IsMember({"csv", "nacha"}))
+      ->capture_default_str();
+  command.add_option(
+      "--rest", options->rest,
+      "NACHA: write the entries that the ledger cannot carry to this file, for your ACH operator");
+  command.add_option("--returns", options->returns, "NACHA: write declined credits to this file, as returns");
   command.add_option("--name", options->name,
                      "The same for every run of this payroll, and new for the next. Best is one that begins "
                      "with its date: 2027-05-31-salaries");

@@ -1,6 +1,7 @@
 #include "cli/gateway/payroll_run.hpp"
 
 #include "cli/gateway_options.hpp"
+#include "payroll/lasting_keys.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -8,30 +9,17 @@ namespace {
 // One at a time, reading a payroll back took four times as long as paying it.
 constexpr std::size_t max_parallel_reads = 16;
 
-// No release with an outbox made a payroll's keys.
-PayerOptions payer_options(BookId book, const PayrollName& name, Time now) {
-  // The cache forgets what is beyond its reach, so this covers the run itself.
-  constexpr Duration usual_max_run = 1h;
-  const auto date = name.not_before();
-  if (!date)
-    return {.book = book, .keeps_whole_book = true, .keys_never_expire = true, .checks_old_keys = true};
-  return {.book = book,
-          .reach = now - *date + usual_max_run,
-          .keys_never_expire = true,
-          .keys_begin = *date - max_key_lead,
-          .checks_old_keys = true};
-}
-
 }  // namespace
 
-PayrollRun::PayrollRun(ActingGateway& acting, BookId book, PayrollName name, Duration timeout,
-                       Payroll& payroll)
+PayrollRun::PayrollRun(ActingGateway& acting, Files& key_files, BookId book, PayrollName name,
+                       Duration timeout, Payroll& payroll)
     : acting_(acting),
       book_(book),
       name_(std::move(name)),
       timeout_(timeout),
       payroll_(payroll),
-      payer_(acting.gateway.open_book(payer_options(book, name_, acting.client.now()))) {}
+      payer_(acting.gateway.open_book(lasting_keys(book, name_.not_before(), acting.client.now()),
+                                      &key_files)) {}
 
 template <class Value>
 std::optional<Value> PayrollRun::await(const Awaited<Value>& awaited) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/acting_gateway.hpp"
+#include "client/acting_gateway.hpp"
 #include "payroll/payroll.hpp"
 
 namespace keelhold::cli {
@@ -8,12 +8,15 @@ namespace keelhold::cli {
 // Takes a Payroll to the cluster. Each step fails once the cluster has been silent for the timeout.
 class PayrollRun {
  public:
-  PayrollRun(ActingGateway& acting, BookId book, PayrollName name, Duration timeout, Payroll& payroll);
+  // `key_files` outlives `acting`.
+  PayrollRun(ActingGateway& acting, Files& key_files, BookId book, PayrollName name, Duration timeout,
+             Payroll& payroll);
 
   // Takes in all that other runs have sent.
   Expected<> catch_up(const std::function<void()>& on_progress);
   // Sends batches until the payroll has none.
   Expected<> pay(const std::function<void()>& on_progress);
+  void save_keys() { acting_.save_keys(payer_); }
 
  private:
   // A callback that keeps its answer, and may outlive the wait for it.

@@ -1,7 +1,7 @@
 #include <unistd.h>
 
 #include "cli/command.hpp"
-#include "cli/lab/demo_day.hpp"
+#include "cli/lab/demo_payroll.hpp"
 #include "cluster/containers.hpp"
 #include "cluster/deploy.hpp"
 #include "cluster/local.hpp"
@@ -193,6 +193,17 @@ Expected<nlohmann::ordered_json> load_and_attack(const DemoOptions& options, boo
   return bench;
 }
 
+// The command refuses while any process does not answer.
+Expected<> raise_version(const ClusterDirectory& directory, HeldSignals& interruptions) {
+  Clock clock;
+  for (const Time give_up = clock.now() + 3 * period;;) {
+    const auto raised = run_command({"admin", "raise-version", "--to", "3"}, directory, interruptions);
+    if (raised) return {};
+    if (raised.error().message == "interrupted" || clock.now() > give_up) return tl::unexpected(raised.error());
+    if (interruptions.take(look_beat)) return failure("interrupted");
+  }
+}
+
 Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, HeldSignals& interruptions,
                 Output& output) {
   // The Debian package has no drill images, so its demo has no attack.
@@ -209,6 +220,7 @@ Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, H
   KEELHOLD_TRY(load_plan(directory.plan()).and_then([&](const ClusterPlan& made) {
     return start_local(made, directory, {.fresh_hosts = true}, interruptions);
   }));
+  KEELHOLD_TRY(raise_version(directory, interruptions));
   const auto surveyor = Surveyor::open(directory);
   KEELHOLD_TRY(surveyor);
   const auto page = WebConsole::open(*surveyor, any_loopback_port);
@@ -233,14 +245,15 @@ Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, H
       bench->value("p99_ms", 0.0));
   if (bench->value("unknown", 0) != 0) return failure("some requests went unanswered");
 
-  const RunCommand run = [&](std::vector<std::string> words) {
-    return run_command(std::move(words), directory, interruptions);
+  const RunCommand run = [&](std::vector<std::string> words, const std::function<Expected<>()>& meanwhile) {
+    return run_command(std::move(words), directory, interruptions, meanwhile);
   };
   const auto gateways = LocalGateways::open(directory.root());
   KEELHOLD_TRY(gateways);
   KEELHOLD_TRY(show_clearing_day(*gateways, run, output));
+  KEELHOLD_TRY(show_payroll(directory.root(), 3, run, output));
 
-  const auto audit = run({"audit"});
+  const auto audit = run({"audit"}, {});
   KEELHOLD_TRY(audit);
   output.json["audit"] = *audit;
   output.say("The audit replayed the whole journal: every hash is right, and no money was made or lost.");

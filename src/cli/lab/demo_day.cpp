@@ -1,6 +1,6 @@
 #include "cli/lab/demo_day.hpp"
 
-#include "cli/acting_gateway.hpp"
+#include "client/acting_gateway.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -68,7 +68,7 @@ class Day {
 
   Expected<> settle() {
     KEELHOLD_TRY(order("closes window 2", {"close-window", "--window", "2"}));
-    const auto window = run_({"admin", "show-window", "--window", "2"});
+    const auto window = run_({"admin", "show-window", "--window", "2"}, {});
     KEELHOLD_TRY(window);
     for (const GatewayId member : {buyer, shop})
       KEELHOLD_TRY(reconcile(member, window->at("members").at(member).value("net", "")));
@@ -88,7 +88,7 @@ class Day {
 
   Expected<> order(std::string_view what, std::vector<std::string> words) {
     words.insert(words.begin(), "admin");
-    return run_(std::move(words)).map([&](const auto& said) {
+    return run_(std::move(words), {}).map([&](const auto& said) {
       tell("the house", what, said.value("outcome", ""));
     });
   }

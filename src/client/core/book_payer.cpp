@@ -99,6 +99,11 @@ void BookPayer::repeat_while_reading_back(const std::function<bool()>& wait) con
   for (TransferId before = read_from(); !wait() && read_from() < before;) before = read_from();
 }
 
+void BookPayer::save_keys() {
+  if (cached_ && cached_->keeper) cached_->keeper->hurry();
+  needs_poll_ = true;
+}
+
 // False while it waits.
 bool BookPayer::try_catch_up(CatchUp& wanted) {
   if (last_read_ < wanted.needs_answer) return false;
@@ -500,7 +505,7 @@ void BookPayer::answer(const Key& key, const RecordedCall& call, u64 paying_atte
       attempt.done({PayStatus::already_decided});
     } else {
       attempt.done({PayStatus::other_contents, call.result, true,
-                    call.result.count == 1 ? call.operations : std::vector<CallOperation>()});
+                    is_whole ? call.operations : std::vector<CallOperation>()});
     }
   }
 }

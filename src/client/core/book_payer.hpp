@@ -51,8 +51,8 @@ struct PayAnswer {
   PayStatus status = PayStatus::unknown;
   CallResult result;       // with `decided`, `discarded` and `other_contents`
   bool is_replay = false;  // it came from the journal, or from another request's result
-  std::vector<CallOperation>
-      recorded;  // with `other_contents`: what the key stands for, if that is one operation
+  // With `other_contents`: what the key stands for, unless only a later release knows some of that.
+  std::vector<CallOperation> recorded;
 };
 
 struct PayerOptions {
@@ -111,6 +111,9 @@ class BookPayer {
   // `wait` runs the logic for one timeout, and says whether the answer has come. A long book takes many of
   // those to read back, so this calls it again for as long as whole pages keep coming.
   void repeat_while_reading_back(const std::function<bool()>& wait) const;
+  // For a program that is about to end: has the cache written to its files. Poll while it has unsaved keys.
+  void save_keys();
+  bool has_unsaved_keys() const { return cached_ && cached_->keeper && cached_->keeper->has_unsaved_keys(); }
   // Why every request would be refused now. Until the cluster has first answered, it is `not_ready`: a
   // request that waited for that might have come during a revocation.
   std::optional<PayStatus> refusal() const { return refusal_; }

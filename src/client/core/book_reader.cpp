@@ -11,6 +11,9 @@ constexpr u64 max_ids_in_flight = max_pages_in_flight * PageQuery::max_entries;
 // Reading back starts small, since old pages are dear, and a dated key may need only one entry's time.
 constexpr u64 first_ids_back = 16;
 constexpr u64 growth_back = 8;
+// One entry tells a call's key and all its ids. From this length on, a query for each call costs less than
+// the entries that it saves.
+constexpr u64 long_call = 64;
 
 u16 page_size(u64 ids) {
   return static_cast<u16>(std::min<u64>(ids, PageQuery::max_entries));
@@ -88,10 +91,11 @@ void BookReader::restart() {
 void BookReader::fetch(TransferId after, TransferId last, std::function<void(Runs)> done, Runs so_far) {
   const auto fetch_page = last > cache_.begin() ? &LedgerLink::fetch_urgently : &LedgerLink::fetch;
   (link_.*fetch_page)(
-      {book_, after}, page_size(last - after),
+      {book_, after}, are_calls_long_ ? u16{1} : page_size(last - after),
       [this, last, done = std::move(done), runs = std::move(so_far)](const EntryPage& page) mutable {
         std::ranges::copy(runs_in(page), std::back_inserter(runs));
         const TransferId reached = runs.back().last;
+        are_calls_long_ = reached - runs.back().first + 1 >= long_call;
         if (reached >= last) return done(std::move(runs));
         fetch(reached, last, std::move(done), std::move(runs));
       });

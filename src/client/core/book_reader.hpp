@@ -36,6 +36,7 @@ class BookReader {
   KeyCache& cache_;
   BookId book_;
 
+  bool are_calls_long_ = false;  // by the last one that was read
   u64 restarts_ = 0;
   std::size_t pages_on_ = 0;  // in flight, and asked for since the last of those
   TransferId asked_to_ = 0;

@@ -12,7 +12,8 @@ constexpr std::size_t overhead = keys_bytes + nonce_bytes + tag_bytes;
 // An envelope shows the length of its contents only to this many bytes.
 constexpr std::size_t padding = 32;
 constexpr std::size_t max_contents = 2 * (2 + Party::max_account_characters + limits::name_bytes);
-static_assert(overhead + (max_contents + padding - 1) / padding * padding <= limits::envelope_bytes);
+constexpr std::size_t room = (limits::envelope_bytes - overhead) / padding * padding;
+static_assert(max_contents < room);
 
 // Two for each other member, in a large clearing house.
 constexpr std::size_t max_secrets = 16'384;
@@ -41,7 +42,7 @@ Bytes associated_data(MemberId payer, const MakePayment& payment) {
 
 auto texts_of(auto& parties) {
   return std::array{&parties.debtor.account, &parties.debtor.name, &parties.creditor.account,
-                    &parties.creditor.name};
+                    &parties.creditor.name, &parties.ach};
 }
 
 Bytes packed(const Parties& parties) {
@@ -76,7 +77,10 @@ bool are_valid(const Parties& parties) {
   const auto is_valid = [](const Party& party) {
     return is_customer_account(party.account) && is_name(party.name);
   };
-  return !parties.creditor.account.empty() && is_valid(parties.creditor) && is_valid(parties.debtor);
+  std::size_t bytes = 0;
+  for (const std::string* text : texts_of(parties)) bytes += 1 + text->size();
+  return !parties.creditor.account.empty() && is_valid(parties.creditor) && is_valid(parties.debtor) &&
+         bytes <= room;
 }
 
 bool is_envelope_key(const PublicKey& key) {

@@ -23,13 +23,14 @@ struct Party {
 struct Parties {
   Party debtor;
   Party creditor;
+  std::string ach;  // what else a NACHA entry says: see nacha/payments.hpp
 
   bool operator==(const Parties&) const = default;
 };
 
 // Printable ASCII, with no space at either end. It may be empty.
 bool is_customer_account(std::string_view text);
-// The creditor has an account, and all texts are valid.
+// The creditor has an account, all texts are valid, and they fit an envelope.
 bool are_valid(const Parties& parties);
 // Whether anything can be sealed for it.
 bool is_envelope_key(const PublicKey& key);

@@ -92,7 +92,7 @@ Time KeyFileKeeper::poll(Time horizon) {
   cache_.expire(horizon);
   wake.offer(cache_.seal(rules_.max_table_keys, rules_.max_table_age));
   const bool is_warm = cache_.reaches(horizon);
-  if (!is_tidying_ && now >= next_tidy_) tidy(is_warm ? cache_.begin() : 0);
+  if (!is_tidying_ && now >= next_tidy_) tidy(is_warm && rules_.removes_expired ? cache_.begin() : 0);
   if (!is_loading_ && !is_warm) load();
   if (now >= next_draft_) save_draft();
   if (!is_saving_ && now >= next_write_) save();
@@ -101,6 +101,12 @@ Time KeyFileKeeper::poll(Time horizon) {
   wake.offer(next_write_);
   wake.offer(next_draft_);
   return wake.earliest();
+}
+
+bool KeyFileKeeper::has_unsaved_keys() const {
+  const auto is_unsaved = [](const KeyPart& part) { return part.table && part.span.after < part.span.last; };
+  return runtime_.now() >= next_write_ &&
+         (is_merging_ || is_tidying_ || std::ranges::any_of(cache_.parts(), is_unsaved));
 }
 
 KeyFileHeader KeyFileKeeper::header_for(const KeySpan& span, const Digest& journal) const {

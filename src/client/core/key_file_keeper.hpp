@@ -13,6 +13,8 @@ struct KeyFileRules {
   std::size_t max_table_keys = 65'536;
   // Each file costs a page of the journal, and merges.
   Duration max_table_age = 1min;
+  // Not for a payer whose keys never expire: its horizon is only as far back as this run looks.
+  bool removes_expired = true;
 };
 
 // Saves a KeyCache's tables, merges its files, loads those that it finds, and removes those that nobody
@@ -43,6 +45,10 @@ class KeyFileKeeper {
   void reject(const KeyFile::Shared& file, const Error& error);
   // Keys from before `horizon` have expired.
   Time poll(Time horizon);
+  // From now on, no table waits to be saved.
+  void hurry() { rules_.max_table_age = {}; }
+  // False too while the disk fails.
+  bool has_unsaved_keys() const;
 
  private:
   struct Listed {

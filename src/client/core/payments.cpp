@@ -28,18 +28,21 @@ struct Payments::Reading {
 void Payments::seal(const PaymentOrder& order, const KeyDigest& call, Time deadline,
                     OnRead<MakePayment> done) {
   auto seal_for = [this, order, call, done = std::move(done)](const ReadReply<MemberDirectory::Ends>& ends) {
-    if (!ends) return done(tl::unexpected(ends.error()));
-    const ListingReading& own = ends->own;
-    const PublicKey& own_key =
-        keys_.has(own.listing.envelope_key) ? own.listing.envelope_key : own.former_key;
-    if (!keys_.has(own_key)) return done(tl::unexpected(ReadError::no_envelope_key));
-    MakePayment payment = order.payment;
-    if (ends->payee != nullptr)
-      payment.envelope =
-          keys_.seal({own.member, own_key, ends->payee->listing.envelope_key, call}, payment, order.parties);
-    done(std::move(payment));
+    done(ends.and_then([&](const MemberDirectory::Ends& found) { return seal(order, call, found); }));
   };
   directory_.find(order.payment.routing, deadline, std::move(seal_for));
+}
+
+ReadReply<MakePayment> Payments::seal(const PaymentOrder& order, const KeyDigest& call,
+                                      const MemberDirectory::Ends& ends) {
+  const ListingReading& own = ends.own;
+  const PublicKey& own_key = keys_.has(own.listing.envelope_key) ? own.listing.envelope_key : own.former_key;
+  if (!keys_.has(own_key)) return tl::unexpected(ReadError::no_envelope_key);
+  MakePayment payment = order.payment;
+  if (ends.payee != nullptr)
+    payment.envelope =
+        keys_.seal({own.member, own_key, ends.payee->listing.envelope_key, call}, payment, order.parties);
+  return payment;
 }
 
 bool Payments::is_same(const PaymentOrder& order, const CallOperation& recorded) {

@@ -45,6 +45,9 @@ class Payments {
   // If no member has the routing number, the envelope stays empty, and the ledger declines the payment. Only
   // the ledger can say that, since an earlier attempt may have paid while a member had it.
   void seal(const PaymentOrder& order, const KeyDigest& call, Time deadline, OnRead<MakePayment> done);
+  // The same, for a caller that has the listings, and none older than MemberDirectory::max_age.
+  ReadReply<MakePayment> seal(const PaymentOrder& order, const KeyDigest& call,
+                              const MemberDirectory::Ends& ends);
 
   // Whether this member's recorded operation is that order. If its envelope does not open, as after the loss
   // of a key, the rest decides: a caller that is told of a conflict pays again.
@@ -61,6 +64,11 @@ class Payments {
   // Of one that this member has made.
   std::optional<Parties> open(const MakePayment& payment) {
     return keys_.open(gateway_.member().value_or(0), payment);
+  }
+
+  // Of one that this member has made or received.
+  std::optional<Parties> open(MemberId payer, const MakePayment& payment) {
+    return keys_.open(payer, payment);
   }
 
   MemberDirectory& directory() { return directory_; }

@@ -16,10 +16,10 @@ bool is_returnable(const Entry& entry, std::optional<MemberId> member) {
   return is_settled_payment(entry) && payee == member;
 }
 
-bool agrees(const Entry& back, const Entry& original) {
-  const ReturnDetails& claim = std::get<tail::Return>(back.tail).details;
-  return is_settled_payment(original) && back.debit == original.credit && back.credit == original.debit &&
-         claim.original_amount == original.amount && claim.original_time == original.time;
+// A payment by routing number is to a member, which may have emptied its inbox since.
+bool is_from_payee(const Entry& back, const Entry& original) {
+  return back.debit == original.credit ||
+         (original.route() != nullptr && is_returnable(original, back.first_member));
 }
 
 struct Check {
@@ -40,7 +40,7 @@ void search_more(const std::shared_ptr<Check>& check) {
       const auto original = proved ? decode_view(proved->view) : failure("it was not read");
       const bool is_known = original || (!proved && proved.error() == ReadError::not_found);
       for (const auto& [position, back] : returns) {
-        if (!original || !agrees(back, *original))
+        if (!original || !is_true_return(back, *original))
           check->doubts[position] = is_known ? ReturnDoubt::false_claim : ReturnDoubt::unchecked;
       }
       --check->searches;
@@ -51,6 +51,12 @@ void search_more(const std::shared_ptr<Check>& check) {
 }
 
 }  // namespace
+
+bool is_true_return(const Entry& back, const Entry& original) {
+  const ReturnDetails& claim = std::get<tail::Return>(back.tail).details;
+  return is_settled_payment(original) && is_from_payee(back, original) && back.credit == original.debit &&
+         claim.original_amount == original.amount && claim.original_time == original.time;
+}
 
 void complete_return(Gateway& gateway, ReturnPayment payment, Time deadline, OnRead<ReturnPayment> done) {
   const Position original = payment.details.original;

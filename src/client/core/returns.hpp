@@ -13,6 +13,9 @@ namespace keelhold {
 // is `not_found` unless that is a settled transfer or capture to this member. `done` runs as Gateway's do.
 void complete_return(Gateway& gateway, ReturnPayment payment, Time deadline, OnRead<ReturnPayment> done);
 
+// Whether the return's claims agree with the entry at the position that it names.
+bool is_true_return(const Entry& back, const Entry& original);
+
 enum class ReturnDoubt : u8 {
   false_claim,  // the money moved, but it is a plain payment
   unchecked,    // the original could not be read in time

@@ -32,5 +32,41 @@ TEST(LongBooks, AreWaitedForOnlyWhileTheirPagesKeepComing) {
   }
 }
 
+TEST(LongBooks, AreReadByOneEntryOfEachLongCall) {
+  PayerWorld world(0);
+  const auto payroll = [](int number) {
+    return PayRequest{.key = fmt::format("payroll-{}", number),
+                      .operations = std::vector(number % 4 == 0 ? 130 : 1000, transfer_of(1))};
+  };
+  for (int number = 0; number < 40; ++number) {
+    world.pay_directly(payroll(number).key, payroll(number).operations);
+    if (number == 20) world.pay_directly("single", {transfer_of(1)});
+  }
+  const TransferId last_id = world.last_id();
+  PayerProcess process(world, nullptr);
+  process.warm_up();
+  EXPECT_LT(process.entries, last_id / 10);
+  EXPECT_TRUE(process.pay(request_of("single")).is_replay);
+  for (int number = 0; number < 40; ++number) EXPECT_TRUE(process.pay(payroll(number)).is_replay);
+  EXPECT_EQ(world.last_id(), last_id);
+}
+
+TEST(LongBooks, AreReadOnceByCommandsThatSaveTheirKeys) {
+  PayerWorld world(0);
+  world.pay_directly("first", {transfer_of(1)});
+  world.fill(5000);
+  MemoryFiles files;
+  for (const bool is_first_run : {true, false}) {
+    PayerProcess process(world, &files);
+    process.warm_up();
+    EXPECT_TRUE(process.pay(request_of("first")).is_replay);
+    EXPECT_EQ(process.entries > 100, is_first_run);
+    process.payer.save_keys();
+    process.pay(request_of(is_first_run ? "second" : "third"));
+    process.run_for(500ms);
+    EXPECT_FALSE(process.payer.has_unsaved_keys());
+  }
+}
+
 }  // namespace
 }  // namespace keelhold::fakes

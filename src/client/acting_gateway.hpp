@@ -5,7 +5,7 @@
 #include "client/core/payments.hpp"
 #include "client/local_gateways.hpp"
 
-namespace keelhold::cli {
+namespace keelhold {
 
 // A gateway with its own loop. Any number of processes may act as it at once.
 struct ActingGateway {
@@ -32,9 +32,15 @@ struct ActingGateway {
     return *await<EntryNotes>([&](auto done) { payments.read_notes(entries, client.now() + timeout, done); });
   }
 
+  // Before a short-lived program ends, so that its next run need not read the same ids.
+  void save_keys(BookPayer& payer) {
+    payer.save_keys();
+    client.run_until(gateway, [&] { return !payer.has_unsaved_keys(); }, client.now() + history_timeout);
+  }
+
   ClientLoop client;
   Gateway gateway;
   Payments payments;
 };
 
-}  // namespace keelhold::cli
+}  // namespace keelhold

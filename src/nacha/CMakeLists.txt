@@ -1,0 +1,1 @@
+keelhold_layer(nacha USES keelhold_payroll)

@@ -1,0 +1,151 @@
+#include "nacha/originals.hpp"
+
+#include <set>
+
+#include "nacha/payments.hpp"
+
+namespace keelhold::nacha {
+namespace {
+
+constexpr u64 max_events_per_step = 64'000;
+
+Time day_of(Time time) {
+  return std::chrono::floor<std::chrono::days>(time);
+}
+
+struct Likeness {
+  Amount amount = 0;
+  std::string trace;
+  RoutingNumber payer = 0;
+  std::string account;
+
+  auto operator<=>(const Likeness&) const = default;
+};
+
+struct Candidate {
+  Position position = 0;
+  Time time;
+  AccountId debit = 0;
+  AccountId credit = 0;
+};
+
+struct Wanted {
+  std::vector<std::size_t> entries;
+  std::vector<Candidate> candidates;
+};
+
+class Search {
+ public:
+  Search(Session& session, const File& file, const Parts& parts)
+      : session_(session), file_(file), parts_(parts), horizon_(session.now() - limits::return_period) {
+    for (std::size_t index = 0; index < file.entries().size(); ++index) {
+      const FileEntry& entry = file.entries()[index];
+      if (entry.kind != EntryKind::returned || session.of_routing(entry.routing()) == nullptr) continue;
+      amounts_.insert(entry.amount());
+      const Likeness likeness{entry.amount(), std::string(addenda::original_trace.in(entry.addenda())),
+                              entry.routing(), std::string(detail::account.text(entry.records))};
+      wanted_[likeness].entries.push_back(index);
+      const auto dated = batch_header::effective.date(entry.batch);
+      if (dated && *dated >= day_of(horizon_)) first_date_ = std::min(first_date_, *dated);
+    }
+  }
+
+  // From the end of the feed, since most returns come within two days.
+  Outcome<> read_back(SequenceNumber last) {
+    Time reached = never;
+    for (u64 step = PageQuery::max_entries; last > 0 && !wanted_.empty() && reached >= needed_from();
+         step = std::min(2 * step, max_events_per_step)) {
+      const SequenceNumber after = last - std::min(last, step);
+      auto read = session_.read_feed(after, last, [&](SequenceNumber sequence, const PageEntry& event) {
+        reached = std::min(reached, event.view.head.time);
+        if (amounts_.contains(event.view.head.amount) && event.view.head.time >= horizon_)
+          take(sequence, event);
+      });
+      if (!read) return read;
+      last = after;
+    }
+    return {};
+  }
+
+  std::map<std::size_t, ReturnPayment> choose() {
+    std::map<std::size_t, ReturnPayment> returns;
+    for (auto& [likeness, wanted] : wanted_) {
+      std::ranges::sort(wanted.candidates, std::greater(), &Candidate::position);
+      std::set<Position> taken;
+      for (const std::size_t index : wanted.entries) {
+        const FileEntry& entry = file_.entries()[index];
+        if (wanted.candidates.empty()) break;
+        const Candidate& original =
+            best_of(wanted.candidates, batch_header::effective.date(entry.batch), taken);
+        taken.insert(original.position);
+        returns[index] = {original.credit, original.debit, likeness.amount, parts_.reference_of(index),
+                          ReturnDetails{original.position, likeness.amount, original.time,
+                                        code_of_reason(addenda::reason.in(entry.addenda()))}};
+      }
+    }
+    return returns;
+  }
+
+ private:
+  Time needed_from() const {
+    Time from = first_date_;
+    for (const auto& [likeness, wanted] : wanted_) {
+      if (wanted.candidates.empty()) return horizon_;
+      from = std::min(from, day_of(std::ranges::max(wanted.candidates, {}, &Candidate::time).time));
+    }
+    return std::max(from, horizon_);
+  }
+
+  void take(SequenceNumber sequence, const PageEntry& event) {
+    const auto entry = decode_view(event.view);
+    if (!entry || entry->verdict != Verdict::ok) return;
+    // This file's own returns do not count, so that every run of it chooses alike.
+    if (const auto* back = std::get_if<tail::Return>(&entry->tail)) {
+      if (entry->first_member == session_.own().member && !parts_.entry_of(entry->reference))
+        returned_.insert(back->details.original);
+    }
+    const ListingReading* payer = session_.of_member(entry->first_member.value_or(0));
+    const auto payment = payment_of(*entry);
+    if (!session_.is_incoming(*entry) || payer == nullptr || !payment) return;
+    const auto parties = session_.acting().payments.open(payer->member, *payment);
+    if (!parties) return;
+    const RoutingNumber routing = payer->listing.routing;
+    const auto found = wanted_.find(
+        {entry->amount, trace_of(*payment, routing, sequence), routing, parties->creditor.account});
+    if (found != wanted_.end())
+      found->second.candidates.push_back({event.position, entry->time, entry->debit, entry->credit});
+  }
+
+  // One of the day that the return names, or else of the newest one's. If all of that day's have been
+  // returned, the ledger declines this: a return that comes twice must not take last week's equal payment.
+  const Candidate& best_of(const std::vector<Candidate>& newest_first, std::optional<Time> date,
+                           const std::set<Position>& taken) const {
+    auto first =
+        std::ranges::find_if(newest_first, [&](const Candidate& one) { return day_of(one.time) == date; });
+    if (first == newest_first.end()) first = newest_first.begin();
+    const auto open = std::find_if(first, newest_first.end(), [&](const Candidate& one) {
+      return day_of(one.time) == day_of(first->time) && !returned_.contains(one.position) &&
+             !taken.contains(one.position);
+    });
+    return open != newest_first.end() ? *open : *first;
+  }
+
+  Session& session_;
+  const File& file_;
+  const Parts& parts_;
+  Time horizon_;
+  Time first_date_ = never;
+  std::set<Amount> amounts_;
+  std::map<Likeness, Wanted> wanted_;
+  std::set<Position> returned_;
+};
+
+}  // namespace
+
+Outcome<std::map<std::size_t, ReturnPayment>> find_originals(Session& session, const File& file,
+                                                             const Parts& parts, SequenceNumber events) {
+  Search search(session, file, parts);
+  return search.read_back(events).map([&] { return search.choose(); });
+}
+
+}  // namespace keelhold::nacha
