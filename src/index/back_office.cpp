@@ -123,7 +123,9 @@ OrProblem<Inquiry> BackOffice::begin(std::optional<AccountId> account, const Pat
   const auto readings = reader_.read(reads, patience.from(reader_.runtime().now()));
   KEELHOLD_TRY_READ(readings);
   const auto& member = std::get<MemberReading>(readings->reads.at(0));
-  const Time upgraded = std::get<BookReading>(readings->reads.at(1)).format1_ended;
+  // A trial's invented history is of format 1 too.
+  const Time upgraded = std::max(std::get<BookReading>(readings->reads.at(1)).format1_ended,
+                                 cluster_.genesis().invented.value_or(HistoryPlan()).ends);
   if (const auto* declined = std::get_if<DeclinedRead>(&readings->reads.back()))
     return tl::unexpected(problem_of_account(account.value_or(0), declined->verdict));
   auto index = keeper_.reach(member, patience);

@@ -216,6 +216,21 @@ def test_an_index_that_is_behind_damaged_deleted_or_foreign_changes_no_answer(ne
     check(1, 9400)
 
 
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_what_came_before_the_feed_is_not_guessed(is_upgraded, network, new_cluster, old_cluster, new_gateway):
+    if is_upgraded:
+        (old := old_cluster("stopped")).upgrade()
+        old.start()
+    bank = old.cluster if is_upgraded else new_cluster(shape=SHAPE, history="1MB")
+    gateway = new_gateway(bank, "--index", bank.home / "index")
+    began = answer(gateway, "/v1/entries").body["feed_began"]
+    refused = answer(gateway, "/v1/accounts/0/balance", at="2020-01-01")
+    assert said(refused) == "bad-parameter" and began in refused.body["detail"]
+    assert answer(gateway, "/v1/accounts/0/balance", at=began).body["balance"] == str(gateway.balance(0))
+    listed = [int(one["account"]) for one in answer(gateway, "/v1/accounts", limit=1000).body["accounts"]]
+    assert [one for one in listed if one < 100] == [one for one in range(100) if gateway.get(f"/v1/accounts/{one}/balance").code == 200]
+
+
 def test_the_page_on_statements(run_page, scratch):  # noqa: F811
     printed = run_page("docs/developer/statements.md")
     assert "It was returned at position 1" in printed and '"closing_balance"' in printed and ",transfer,,25.00," in printed
