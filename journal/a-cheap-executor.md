@@ -70,6 +70,27 @@ The executor can still wait for the one task that the helper has begun, if the h
 ### The index of recent entries
 Queries by id or by feed number made the voting thread index every entry, three rows each, while the executor stood still. That was 6% of that thread on separate machines.
 Ids and feed numbers now have an index each, so a replica that is asked only for old verdicts builds one row in three. It prefetches a step's entries together, fills buckets in a loop of their own, and reuses a dropped index's memory.
+Its gain was not measured.
+
+## Batches
+Four seats on that quiet machine, with one compilation, in three alternating pairs. Each run changed its leader once, and none was audited.
+
+    bench/trial.py --rate 800000 --batch 500 --gateways 400 --seconds 5
+
+| | Before | After |
+|---|---|---|
+| Settled a second | 529,000; 563,000; 531,000 | 634,000; 560,000; 577,000 |
+| p50, ms | 541; 532; 664 | 217; 389; 344 |
+| The busiest executor, % of a core | 90; 93; 91 | 51; 45; 46 |
+| Execution and its queue, mean ms | 95; 98; 81 | 71; 74; 67 |
+
+So the executor was the first cap, and **750,000 is still missed.** The helpers take about 55% of a core each, and an executor that waits for its helper counts as idle.
+The machine ran 22.5 cores, and its 32 hash like 21. Checking, reading back and packing segments took over half of that.
+
+## Reading a long journal
+An audit took 2.7 minutes for 17.7 million entries, which is 110,000 a second. It keeps eight slices of 1,024 in flight, so that fits a round trip of 75 ms. We did not trace it.
+More on one connection would overflow the door's queue for that caller, which closes it. So a journal of over a million entries is now read on two to four connections.
+On one badly overloaded machine, 300 MB of invented history took 34 s, of which 4 s were the audit's own processor time. The earlier audit had not finished after 80 s. It was not timed between sites.
 
 ## What gained too little
 | Idea | Result |
