@@ -20,7 +20,7 @@ Expected<u16> sign_with_program(Motion& motion, const std::string& program) {
         "{} wrote {} bytes. It must write the signature alone: 64 bytes, or 128 hexadecimal digits", program,
         said->size());
   }
-  const std::vector<PublicKey>& operators = motion.genesis.operators;
+  const std::vector<PublicKey> operators = motion.signers().officers;
   const auto signer = std::ranges::find_if(
       operators, [&](const PublicKey& key) { return cluster.verify(key, subject, signature); });
   if (signer == operators.end()) {
