@@ -1,5 +1,7 @@
 #include "nacha/file.hpp"
 
+#include <algorithm>
+
 #include "nacha/ascii.hpp"
 #include "payroll/saved_file.hpp"
 

@@ -1,5 +1,7 @@
 #include "nacha/report.hpp"
 
+#include <algorithm>
+
 #include "nacha/payments.hpp"
 #include "nacha/writer.hpp"
 

@@ -1,5 +1,7 @@
 #include "nacha/writer.hpp"
 
+#include <utility>
+
 namespace keelhold::nacha {
 namespace {
 

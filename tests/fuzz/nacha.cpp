@@ -1,5 +1,7 @@
 // NACHA files, which come from originators.
 
+#include <algorithm>
+
 #include "fuzz/targets.hpp"
 #include "nacha/parts.hpp"
 #include "nacha/payments.hpp"
