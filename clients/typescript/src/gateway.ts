@@ -119,7 +119,7 @@ export class Gateway extends PastReads {
     if (options.debit !== undefined) query.set("debit", String(options.debit));
     const fields = { ...gatewayHeader("gateway" in options ? { gateway: options.gateway } : {}), "Content-Type": "application/x-nacha" };
     const lasts = file.length / NACHA_BYTES_PER_SECOND;
-    const result = await this.insist(`/v1/nacha?${query}`, has("declined_entries"), "POST", fields, new Blob([file]), 0, lasts);
+    const result = await this.insist(`/v1/nacha?${query}`, has("declined_entries"), "POST", fields, file, 0, lasts);
     if (result.attempts === 1 && result.refusal?.problem.status === 422) throw result.refusal;
     return outcomeOf(result, result.reply?.body);
   }
@@ -301,7 +301,7 @@ export class Gateway extends PastReads {
    * A body that makes the gateway wait says in `lasts` for how many.
    */
   private async insist(
-    path: string, fits: Fits, method: string, fields: Record<string, string>, body?: string | Blob, wait = 0, lasts = 0,
+    path: string, fits: Fits, method: string, fields: Record<string, string>, body?: string | Uint8Array, wait = 0, lasts = 0,
   ): Promise<Attempts> {
     const { token, patienceMs = 60_000, attemptMs = ATTEMPT_MS } = this.options;
     const headers = token === undefined ? fields : { ...fields, Authorization: `Bearer ${token.trim()}` };

@@ -26,7 +26,7 @@ declare module "node:http" {
   }
   interface ClientRequest {
     on(event: "error", listener: (error: Error) => void): ClientRequest;
-    end(body?: string): void;
+    end(body?: string | Uint8Array): void;
   }
   const http: {
     Agent: new (options: { keepAlive: boolean; timeout: number }) => object;

@@ -12,7 +12,7 @@ const secure = { client: https, agent: new https.Agent(POOL) };
 export interface Request {
   method: string;
   headers: Record<string, string>;
-  body?: string;
+  body?: string | Uint8Array;
 }
 
 export interface Response {
