@@ -51,3 +51,21 @@ The second row needed a rule of its own: such a gateway would send its whole win
 **What it costs.** While answers take 130 to 290 ms, busy gateways no longer share. At full size that had saved 3% of the requests with nobody hostile.
 
 **Not shown.** The simulated ledger's ring does not turn, so the starving in the burst is explained by arithmetic, and tested only on the window itself (`RingWindow.*`). A simulated busy gateway kept pace at 4.4 s with the old rules too.
+
+## On real processes
+`bench/across_sites.py --cores 32 --rate 40000 --gateways 20000 --accounts 200000 --at 5 --seconds 20 --stall-gap 5 --segment-bits 16`, so two seats fall silent after 5 s.
+A 32-core AMD EPYC with one compilation, whose host withheld up to 0.4 cores. Old and new ran in turn, and every answer was checked. The new build also has [earlier questions](asking-before-the-timeout.md) and [shorter answers](between-gateway-and-door.md).
+
+| Three runs each, in ms | ba75aecf | New |
+|---|---|---|
+| Held in the gateway, in the slowest 1% | 50, 25, 102 | 0.9, 1.6, 0.3 |
+| At a door that did not answer, likewise | 693, 518, 666 | 710, 691, 594 |
+| p50 | 118, 119, 115 | 115, 121, 121 |
+| p99 | 737, 573, 778 | 745, 729, 639 |
+| p99 of the last 5 s | 293, 225, 227 | 226, 225, 223 |
+| Doors' cores from 10 to 15 s | 2.88, 2.95, 2.85 | 2.91, 2.97, 2.89 |
+
+**The wait in the gateway is gone, and p99 did not move.** This cluster answers in 120 ms, under even the old bound, so the run does not show the case of the full size. In 20 s, the slowest 1% are the requests that first meet a silent door.
+Those wait about 650 ms, which is twice the timeout that this latency calls for. Stalls, and the change of leader that came with the attack, may have doubled it. That was not traced. Shorter answers saved no processor time that this run could show.
+
+6,000 gateways also resent in one instant, at seven seats on one site, 3 s after two fell silent. The longest wait was 250, 233 and 263 ms before, and 241, 244 and 225 now.

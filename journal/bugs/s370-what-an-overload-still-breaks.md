@@ -4,6 +4,7 @@
 **The test still failed each time:** it wants 90% of capacity in every 10 s, and its worst 10 s had 90% (just under), 78% and 79%. The first two runs also had that standstill.
 The dip lasts while look-ups of old entries take about a quarter of the four cores. Capacity is measured on a young ledger, whose statements are all in memory. Afterwards 126 to 149% settles.
 The test still passes only at 90%. From 75% up to that, it now counts as this bug's expected failure, and below that it fails.
+**It then failed outright again,** in one run on a quiet machine with [the gateway's new rules](../when-a-gateway-holds-calls-back.md): 90%, 74% and 73% of a capacity of 61,035. The old rules did not run beside them, so the new ones may have made it worse.
 
 Across sites at 22,000 a second, which is a little above capacity, killing two seats' doors took the rate to 8,000 to 14,500 for the 15 s that the run had left, with 700 dials a second. That was not traced.
 What follows is from before.
