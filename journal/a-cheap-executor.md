@@ -87,6 +87,18 @@ Four seats on that quiet machine, with one compilation, in three alternating pai
 So the executor was the first cap, and **750,000 is still missed.** The helpers take about 55% of a core each, and an executor that waits for its helper counts as idle.
 The machine ran 22.5 cores, and its 32 hash like 21. Checking, reading back and packing segments took over half of that.
 
+We guessed that the one hot gateway among 400 was the next cap. With 4,000 gateways at 750,000 a second, the runs settled 391,000, 595,000 and 435,000 before, and 543,000, 625,000 and 400,000 after.
+The host withheld up to 8 cores, and the rate followed that. Even the quietest of the later runs, which lost one core, fell short. So the hot gateway is not the only cap.
+
+## Single transfers in a cluster
+Three alternating pairs of `bench/trial.py --rate 100000 --accounts 10000000 --seconds 5`, with four seats and one compilation. The host withheld 1 to 15 cores, so latencies say nothing.
+
+| For each replica | Before | After |
+|---|---|---|
+| The executor, % of a core | 36; 35; 40 | 25; 26; 22 |
+| The threads among which its helper runs | 2; 2; 1 | 7; 10; 10 |
+| The largest replica, MB | 506; 523; 523 | 495; 483; 535 |
+
 ## Reading a long journal
 An audit took 2.7 minutes for 17.7 million entries, which is 110,000 a second. It keeps eight slices of 1,024 in flight, so that fits a round trip of 75 ms. We did not trace it.
 More on one connection would overflow the door's queue for that caller, which closes it. So a journal of over a million entries is now read on two to four connections.
