@@ -20,7 +20,7 @@ def test_no_part_of_a_request_is_ignored(cluster, new_gateway):
         (pay("?dry_run=true"), "bad-parameter", "`dry_run`"),
         (pay("?dry_run"), "bad-parameter", "`dry_run`"),
         (gateway.post("/v1/batches?atomic=true", "k", {"transfers": [good]}), "bad-parameter", "`atomic`"),
-        (gateway.get("/v1/accounts/0/balance?at=0"), "bad-parameter", "`at`"),
+        (gateway.get("/v1/accounts/0/balance?as_of=0"), "bad-parameter", "`as_of`"),
         (gateway.get("/v1/health?deep=1"), "bad-parameter", "`deep`"),
         (gateway.get("/metrics?name=x"), "bad-parameter", "`name`"),
         (gateway.get("/v1/accounts/0/statement?limit=1&limit=2"), "bad-parameter", "once"),
