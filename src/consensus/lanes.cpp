@@ -68,10 +68,11 @@ bool Lanes::is_writer(const Lease& lease, const Batch& batch) const {
          (terms.role == Role::door || context_.terms.has_member(lease));
 }
 
-bool Lanes::has_room(Seat seat) {
+bool Lanes::has_room(Seat seat) const {
   std::size_t batches = 0;
   std::size_t bytes = 0;
-  for (const Lane& lane : lanes_of(seat)) {
+  for (const auto& [id, lane] : lanes_) {
+    if (id.seat != seat) continue;
     batches += lane.held().size();
     bytes += lane.held_bytes();
   }
@@ -117,6 +118,9 @@ LaneReport Lanes::on_query(const LaneQuery& query) const {
     if (!report.forgery && held->authenticity == Authenticity::forged)
       report.forgery = Forgery{held->batch->number, held->forged_index};
   }
+  // The writer sends again what is reported missing, on every beat. So report only what append() would keep.
+  const u64 would_keep = has_room(query.lane.seat) ? limits::seat_batches : 1;
+  report.sent.number = std::min(report.sent.number, lane.base().number + would_keep);
   return report;
 }
 

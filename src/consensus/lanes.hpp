@@ -73,7 +73,7 @@ class Lanes {
            std::views::values;
   }
   bool is_writer(const Lease& lease, const Batch& batch) const;
-  bool has_room(Seat seat);
+  bool has_room(Seat seat) const;
   std::optional<std::vector<Lane::Held*>> batches_through(const Tip& tip);
   Time lone_batches_due(Time last) const;
   Time log_batches();

@@ -9,7 +9,8 @@ static_assert(strangers != Clients::disputed_keys);
 constexpr Duration longest_drain = 5min;
 constexpr Duration time_to_move = 1s;
 constexpr Duration greeting_gap = 500us;
-constexpr int greeting_burst = 8;
+// Answers come in one lump for each block, which between sites may be this many gaps apart.
+constexpr int greeting_burst = 48;
 constexpr std::size_t payers_per_delegation = 128;
 constexpr std::size_t delegations_apart = 1024;
 

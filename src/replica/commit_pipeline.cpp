@@ -159,7 +159,8 @@ void CommitPipeline::follow_own_lane(Epoch epoch, const Tips& tips) {
 }
 
 bool CommitPipeline::is_held_up() const {
-  return (state_ && state_->has_started()) || log_.is_congested() || checkpoints_.is_congested();
+  return (state_ && state_->has_started()) || log_.is_congested() ||
+         checkpoints_.is_congested(epochs_.is_voting());
 }
 
 bool CommitPipeline::start_next_block() {

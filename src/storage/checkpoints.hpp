@@ -43,8 +43,11 @@ class Checkpoints {
                std::function<void(StateMachine)> done);
   void abandon(Incoming file);
 
-  // Frozen pages take memory, and no checkpoint may be skipped: execute no more for now.
-  bool is_congested() const { return frozen_.size() >= most_frozen; }
+  // Frozen pages take memory, and no checkpoint may be skipped: execute no more for now. A voter may have one
+  // more, since it can begin to vote with the backlog of its catching up, and others may wait for it.
+  bool is_congested(bool is_voting = false) const {
+    return frozen_.size() >= most_frozen + (is_voting ? 1 : 0);
+  }
 
   std::vector<CheckpointName> names() const;
   // All zeros if there is none.

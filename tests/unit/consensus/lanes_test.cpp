@@ -93,6 +93,37 @@ TEST_F(Summarising, HoldsNoMoreForASeatThatRunsMoreDoorsAndStillServesEachLane) 
   EXPECT_TRUE(is_well_formed(cluster, outlet.sent<SharedSummary>().back()->summary));
 }
 
+// Or each stall would bring every door's batches again, twenty times a second.
+TEST_F(Summarising, AsksAgainOnlyForBatchesThatItHasRoomFor) {
+  const auto write = [&](u8 slot) {
+    Tip end = opening_of(door(lane, slot));
+    while (end.number < limits::lane_batches) {
+      const SharedBatch batch = batch_after(epoch, end);
+      ordering->on_message(door(lane, slot).lease, batch);
+      end = batch->tip();
+    }
+    return end;
+  };
+  const Tip held = write(1);
+  write(2);
+  const Tip dropped = write(3);
+  const auto missing = [&] {
+    const LaneReport report = ordering->lanes().on_query({epoch, dropped.lane, dropped.id()});
+    return report.sent.number - report.received;
+  };
+  EXPECT_EQ(missing(), 1U);
+  ordering->on_executed(first, {held});
+  EXPECT_EQ(missing(), limits::lane_batches);
+}
+
+TEST_F(Summarising, AsksAgainForNoBatchThatIsTooFarAheadToKeep) {
+  Tip end = opening_of(door(lane, 1));
+  end.number = 10 * limits::seat_batches;
+  const SharedBatch batch = batch_after(epoch, end);
+  ordering->on_message(door(lane, 1).lease, batch);
+  EXPECT_EQ(ordering->lanes().on_query({epoch, end.lane, batch->id()}).sent.number, limits::seat_batches);
+}
+
 TEST_F(Summarising, ASteadyLaneStaysSoInTheNextEpochUntilItFallsQuiet) {
   for (Tip end = opening(lane); end.number < limits::seat_batches; settle(1500us)) {
     const SharedBatch batch = batch_after(epoch, end);

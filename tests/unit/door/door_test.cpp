@@ -161,6 +161,23 @@ TEST_F(OpenDoor, PacksItsRequestsAgainOnlyWhenFPlusOneSeatsSayThatTheEpochHasEnd
   EXPECT_EQ(told_callers<Greeting>().back().members[6], successor(6).key.public_key());
 }
 
+// Until a gateway has heard of a new replica, that one must check its signatures.
+TEST_F(OpenDoor, TellsManyGatewaysOfANewReplicaWithOneBlocksAnswers) {
+  constexpr std::size_t gateways = 40;
+  for (std::size_t count = 0; count < gateways; ++count) pay();
+  const std::size_t before = batches().size();
+  ++header.height;
+  ++header.epoch;
+  ++header.roster[6];
+  link(successor(6));
+  tell({0, 2, 3}, {header});
+  ASSERT_EQ(batches().size(), before + 1);
+  told.clear();
+  tell({0, 2, 3}, execute(batches().back()));
+  EXPECT_EQ(answers(), gateways);
+  EXPECT_EQ(told_callers<Greeting>().size(), gateways);
+}
+
 TEST_F(OpenDoor, AsksForARequestAgainWhenItsResultWasLost) {
   const SharedBatch batch = pay();
   for (const Seat seat : {0, 2, 3})
