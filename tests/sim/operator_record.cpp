@@ -113,7 +113,8 @@ bool is_true(const SeenOrder& seen, Journal journal) {
   return std::visit(Overloaded{[](const Unknown& /*unknown*/) { return true; },
                                // The simulated operators give no check, so only a dismissal can refuse.
                                [&](const Refused& /*refused*/) {
-                                 return seen.under.number < in_force_after(journal).number;
+                                 return !is_for_root(seen.order.action) &&
+                                        seen.under.number < in_force_after(journal.first(seen.size_after)).number;
                                },
                                [&](const NotDue& early) {
                                  return early.next_serial >= next_serial(seen.size_before) &&
@@ -167,7 +168,7 @@ Expected<> check_operator_record(const OperatorRecord& record, Journal journal) 
       return failure("order {} in the journal is none that the operators signed", serial_of(entry));
   }
   for (const SeenOrder& seen : record.orders) {
-    if (seen.size_before > journal.size() || !is_true(seen, journal))
+    if (seen.size_after > journal.size() || !is_true(seen, journal))
       return failure("the operators were told something false about an order with serial {}",
                      seen.order.serial);
   }

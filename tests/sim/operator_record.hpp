@@ -10,6 +10,7 @@ namespace keelhold::sim {
 struct SeenOrder {
   NumberedMotion order;
   u64 size_before = 0;  // of the journal that honest replicas had attested when the command began
+  u64 size_after = 0;   // and when it ended
   OrderOutcome outcome;
   Delegation under;
 };

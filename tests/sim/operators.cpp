@@ -143,6 +143,7 @@ void Operators::submit(const Request& request, Duration patience) {
     const OrderOutcome outcome = desk.execute(request);
     record_.orders.push_back({{command.serial, decode<NumberedAction>(command.action).value()},
                               size_before,
+                              stage_.journal_size(),
                               outcome,
                               delegation_of(request)});
     if (const Delegation shown = desk.delegation().value_or(Delegation{}); shown.number > in_force_.number)

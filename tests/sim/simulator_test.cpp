@@ -3,6 +3,7 @@
 #include "ledger/test_ledger.hpp"
 #include "sim/audit.hpp"
 #include "sim/house_record.hpp"
+#include "sim/operator_record.hpp"
 #include "sim/record.hpp"
 #include "sim/run.hpp"
 
@@ -243,6 +244,21 @@ TEST(HouseCheck, CatchesAUsedUpStopAnUnwantedClosingAndWrongTotals) {
   EXPECT_FALSE(passes([](HouseRecord& record) { record.closings.clear(); }));
   EXPECT_FALSE(
       passes([](HouseRecord& record) { record.windows[0].statement->members[1].totals.received += 1; }));
+}
+
+TEST(OperatorCheck, ExcusesARefusalOnlyOfOfficersWhoWereDismissedByThen) {
+  TestLedger ledger(fakes::LedgerShape{.version = 3});
+  const Delegation next = fakes::delegation_numbered(1);
+  ledger.give(next);
+  const std::vector journal{ledger.entry(0)};
+  const auto passes = [&](const NumberedAction& action, u64 size_after, const Delegation& under) {
+    const SeenOrder seen{{1, action}, 0, size_after, order_outcome::Refused{}, under};
+    return check_operator_record({.signed_delegations = {next}, .orders = {seen}}, journal).has_value();
+  };
+  EXPECT_TRUE(passes(AddMember{7}, 1, {}));
+  EXPECT_FALSE(passes(AddMember{7}, 0, {}));
+  EXPECT_FALSE(passes(AddMember{7}, 1, next));
+  EXPECT_FALSE(passes(RaiseVersion{3}, 1, {}));
 }
 
 TEST_F(RecordCheck, CatchesAVerdictForOtherContents) {
