@@ -27,6 +27,10 @@ class House {
     return gateway < gateways_.size() ? gateways_[gateway].answer_to(admissions) : Disposition::invalid;
   }
 
+  Disposition answer_to(const StopAction& action, const Delegation& under) const {
+    return under.number < delegation_ ? Disposition::not_admitted : answer_to(action);
+  }
+
   // The entry stops another gateway that has the key of the one that the action names.
   bool shares_key(const Entry& entry, const StopAction& action) const {
     const auto* named = std::get_if<StopGateway>(&action);
@@ -83,6 +87,8 @@ class House {
       keys_[admitted->gateway] = admitted->key;
       let_in(gateways_.at(admitted->gateway), 1 + entry.time.time_since_epoch().count());
     }
+    if (const auto* delegated = std::get_if<tail::Delegated>(tail))
+      delegation_ = delegated->delegation.number;
     if (entry.type() == EntryType::window_settled) ++settled_;
     if (entry.type() == EntryType::window_closed) {
       windows_.push_back(windows_.back());
@@ -108,6 +114,7 @@ class House {
   std::map<GatewayId, PublicKey> keys_;
   std::vector<std::vector<MemberTotals>> windows_{1};  // the last is open
   WindowNumber settled_ = 0;
+  u64 delegation_ = 0;
 };
 
 bool is_entry_of(const Entry& entry, const StopAction& action) {
@@ -152,9 +159,9 @@ Expected<> check_causes(const Opening& opening, const HouseRecord& record, Journ
 Expected<> check_house_record(const Opening& opening, const HouseRecord& record, Journal journal) {
   KEELHOLD_TRY(check_causes(opening, record, journal));
   const auto at = [&](Position position) { return House(opening, journal.first(position)); };
-  for (const auto& [action, size_before, result] : record.stops) {
+  for (const auto& [action, size_before, result, under] : record.stops) {
     if (!is_fresh(result, size_before, journal) ||
-        result.disposition != at(result.position).answer_to(action) ||
+        result.disposition != at(result.position).answer_to(action, under) ||
         (result.disposition == Disposition::executed && !is_entry_of(journal[result.position], action)))
       return failure("the operators were told something false about a stop order at {}", result.position);
   }

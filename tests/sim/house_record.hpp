@@ -11,6 +11,7 @@ struct SeenStop {
   StopAction action;
   u64 size_before = 0;
   OperatorResult result;
+  Delegation under;
 };
 
 struct SeenClosing {

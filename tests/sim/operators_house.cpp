@@ -83,10 +83,7 @@ void Operators::submit_stop(OperatorDesk& desk, StopAction action) {
   const Delegation under = in_force_;
   const auto result = desk.stop(fakes::request_under(stage_.keys, under, stop_command(action)));
   if (!result) return;
-  if (result->disposition == Disposition::not_admitted &&
-      desk.delegation().value_or(under).number > under.number)
-    return;
-  house_.stops.push_back({action, size_before, *result});
+  house_.stops.push_back({action, size_before, *result, under});
   stage_.count(fmt::format("stop orders: {}", to_string(result->disposition)));
   const auto* suspend = std::get_if<SuspendMember>(&action);
   if (suspend != nullptr && result->disposition == Disposition::executed)

@@ -261,6 +261,22 @@ TEST(OperatorCheck, ExcusesARefusalOnlyOfOfficersWhoWereDismissedByThen) {
   EXPECT_FALSE(passes(RaiseVersion{3}, 1, {}));
 }
 
+TEST(HouseCheck, WantsAStopRefusedExactlyIfItsOfficersWereDismissedByThen) {
+  TestLedger ledger(fakes::LedgerShape{.version = 3});
+  const Delegation next = fakes::delegation_numbered(1);
+  ledger.give(next);
+  const std::vector journal{ledger.entry(0)};
+  const auto passes = [&](Disposition told, Position position, const Delegation& under) {
+    const SeenStop seen{SuspendMember{7, 0}, 0, {.disposition = told, .position = position}, under};
+    return check_house_record(ledger.shape().opening, {.stops = {seen}}, journal).has_value();
+  };
+  EXPECT_TRUE(passes(Disposition::not_admitted, 1, {}));
+  EXPECT_FALSE(passes(Disposition::not_admitted, 0, {}));
+  EXPECT_FALSE(passes(Disposition::not_admitted, 1, next));
+  EXPECT_TRUE(passes(Disposition::invalid, 1, next));
+  EXPECT_FALSE(passes(Disposition::invalid, 1, {}));
+}
+
 TEST_F(RecordCheck, CatchesAVerdictForOtherContents) {
   record.answers[0].contents.operations = {MakeTransfer{0, 1, 71}};
   EXPECT_FALSE(passes());
