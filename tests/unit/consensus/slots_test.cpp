@@ -109,6 +109,16 @@ TEST_F(Slots, DoubleForCoalescedPaymentsButNoPayrollAndNoReads) {
   EXPECT_EQ(ordering->lanes().slots().length(), 2 * slot);
 }
 
+TEST_F(Slots, DoubleForCoalescedPaymentsButNoPayrollAndNoReadsBetweenSites) {
+  set_delay(50ms);
+  const Duration slot = ordering->lanes().slots().length();
+  grow_journal(500, 2s, 1000);
+  grow_journal(100'000, 2s, 0);
+  EXPECT_EQ(ordering->lanes().slots().length(), slot);
+  grow_journal(10'000, 2s, 4);
+  EXPECT_EQ(ordering->lanes().slots().length(), 4 * slot);
+}
+
 TEST_F(Slots, DoubleSoonerAndTwiceBetweenSitesButGiveTheLeaderNoMoreTime) {
   set_delay(20ms);
   const Duration bound = ordering->leader_bound();
