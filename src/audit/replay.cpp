@@ -110,8 +110,9 @@ Expected<> Replay::check_can_follow(ByteView entry) const {
       std::ranges::all_of(state_.gateways, [](const replay::Gateway& one) { return one.key.has_value(); }))
     return {};
   return failure(
-      "the entry at position {} names a key's rights, and cannot be checked without the founding's keys: put "
-      "`gateway-public-keys` beside the genesis file",
+      "the entry at position {} names a key's rights, and cannot be checked without the founding's keys: "
+      "`gateway-public-keys` beside the genesis file is missing, unreadable, or not the one that it names. "
+      "Copy it there again",
       position());
 }
 

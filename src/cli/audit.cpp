@@ -260,10 +260,9 @@ Expected<> run_audit(const Options& options, Output& output) {
   KEELHOLD_TRY(key);
   auto seeds = load_gateway_seeds(options.directory);
   KEELHOLD_TRY(seeds);
-  const ClusterDirectory directory(options.directory);
-  const auto founding_keys = exists(directory.gateway_public_keys()) ? load_gateway_keys(*cluster, directory)
-                                                                     : std::vector<PublicKey>{};
-  KEELHOLD_TRY(founding_keys);
+  // Most journals need none. The replay fails at the first entry that does.
+  const auto founding_keys =
+      load_gateway_keys(*cluster, ClusterDirectory(options.directory)).value_or(std::vector<PublicKey>{});
   std::optional<Export> rows;
   if (!options.export_file.empty()) {
     if (std::error_code none; equivalent(options.export_file, options.copy_file, none))
@@ -308,7 +307,7 @@ Expected<> run_audit(const Options& options, Output& output) {
        .progress = options.state_file.empty() ? nullptr : &*progress,
        .on_resume = [&](const replay::State& state) { return rows ? rows->resume(state) : Expected<>(); },
        .nets = &positions,
-       .founding_keys = *founding_keys});
+       .founding_keys = founding_keys});
   if (stored && !stored->outcome()) return in_context(options.store.string(), stored->outcome().error());
   KEELHOLD_TRY(report);
   // Any other store that ends early cannot be told from an older copy.

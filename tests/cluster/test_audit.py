@@ -6,7 +6,9 @@ import shutil
 import subprocess
 from collections import Counter
 
-from harness import KEELHOLD, machines, stores, wait_until
+import pytest
+
+from harness import KEELHOLD, keelhold, machines, stores, wait_until
 
 
 def tamper_with_the_first_segment(cluster):
@@ -150,6 +152,38 @@ def test_an_audit_that_resumes_passes_no_store_unread(cluster):
     cluster.run("audit", "--state", state, "--store", stores.store_of(cluster, 0))
     for source in ["--store", stores.store_of(cluster, 0)], ["--copy", copy]:
         assert "leave --state out" in cluster.json("audit", "--state", state, *source, check=False)["error"]
+
+
+@pytest.mark.newest_version
+def test_bad_founding_keys_fail_an_audit_only_once_an_entry_needs_them(cluster):
+    auditor = cluster.home / "auditor"
+    (auditor / "keys").mkdir(parents=True)
+    for name in "genesis", "keys/clerk":
+        shutil.copy(cluster.dir / name, auditor / name)
+    file, right = auditor / "gateway-public-keys", (cluster.dir / "gateway-public-keys").read_bytes()
+
+    def audit():
+        return keelhold("audit", "--dir", auditor, check=False)
+
+    def audits_with_bad_keys():
+        file.mkdir()
+        unreadable = audit()
+        file.rmdir()
+        file.write_bytes(right[:-1] + bytes([right[-1] ^ 1]))
+        stale = audit()
+        file.unlink()
+        return unreadable, stale
+
+    cluster.transfer(0, 1, 5)
+    for early in audits_with_bad_keys():
+        assert early.returncode == 0, early.stderr
+    admitted = machines.admin("admit-gateway", "--dir", cluster.dir, "--gateway", cluster.shape.gateways, "--institution", 0,
+                              "--public-key", machines.make_key(cluster.home / "teller"), "--rights", "read")
+    for late in audits_with_bad_keys():
+        assert late.returncode == 1 and f"position {admitted['position']} names a key's rights" in late.stderr
+        assert "`gateway-public-keys` beside the genesis file is missing, unreadable, or not the one" in late.stderr
+    file.write_bytes(right)
+    assert audit().returncode == 0
 
 
 def test_an_audit_resumes_over_a_recovery_only_if_that_lost_nothing(cluster):
