@@ -26,6 +26,8 @@ export interface GatewayOptions {
   patienceMs?: number;
   /** How long one attempt may take before the next is made, at the next URL if there are several. The default is 15 s. */
   attemptMs?: number;
+  /** An Agent of node:https or node:http, as the URLs are, for a client certificate, a private CA or a proxy. */
+  agent?: object;
 }
 
 interface Reply {
@@ -85,13 +87,16 @@ export class Gateway extends PastReads {
   /** With several URLs, all of one member's gateways, a request that fails at one goes on at the next. */
   constructor(url: string | URL | (string | URL)[] = "http://127.0.0.1:8470", private readonly options: GatewayOptions = {}) {
     super();
-    checkOptions(options, ["token", "patienceMs", "attemptMs"]);
+    checkOptions(options, ["token", "patienceMs", "attemptMs", "agent"]);
     this.urls = [url].flat().map(baseOf);
     if (this.urls.length === 0) throw new TypeError("Give the URL of at least one gateway.");
     if (!((options.attemptMs ?? ATTEMPT_MS) > 0)) throw new TypeError("attemptMs must be a positive number of milliseconds.");
     if (options.token === "") throw new TypeError("The token is empty: give one, or leave it out.");
     if (!/^[ -~]*$/.test(options.token?.trim() ?? "")) throw new TypeError("The token has a line's end, or is not ASCII: give only its word.");
     if (Number.isNaN(options.patienceMs)) throw new TypeError("patienceMs must be a number of milliseconds.");
+    if (options.agent !== undefined && !("addRequest" in Object(options.agent))) {
+      throw new TypeError("agent must be an Agent of node:https or node:http, as in new https.Agent({ ca }).");
+    }
   }
 
   /**
@@ -303,7 +308,7 @@ export class Gateway extends PastReads {
   private async insist(
     path: string, fits: Fits, method: string, fields: Record<string, string>, body?: string | Uint8Array, wait = 0, lasts = 0,
   ): Promise<Attempts> {
-    const { token, patienceMs = 60_000, attemptMs = ATTEMPT_MS } = this.options;
+    const { token, patienceMs = 60_000, attemptMs = ATTEMPT_MS, agent } = this.options;
     const headers = token === undefined ? fields : { ...fields, Authorization: `Bearer ${token.trim()}` };
     const deadline = performance.now() + patienceMs + 1000 * (wait + lasts);
     const result: Attempts = { attempts: 0, trouble: "" };
@@ -313,7 +318,7 @@ export class Gateway extends PastReads {
       const url = new URL(this.urls[turn] + path + (wait === 0 ? "" : `&wait=${wait}`));
       wait = 0;
       try {
-        result.reply = await exchange(url, { method, headers, body }, timeoutMs, fits);
+        result.reply = await exchange(url, { method, headers, body, agent }, timeoutMs, fits);
         if (result.reply.status === 200) return result;
       } catch (error) {
         result.trouble = String((error as Error).cause ?? error);

@@ -6,13 +6,15 @@ import { text } from "node:stream/consumers";
 
 // Idle connections are closed well within the time for which a gateway or a proxy keeps one.
 const POOL = { keepAlive: true, timeout: 4000 };
-const plain = { client: http, agent: new http.Agent(POOL) };
-const secure = { client: https, agent: new https.Agent(POOL) };
+const plain = { client: http, shared: new http.Agent(POOL) };
+const secure = { client: https, shared: new https.Agent(POOL) };
 
 export interface Request {
   method: string;
   headers: Record<string, string>;
   body?: string | Uint8Array;
+  /** In place of the shared one. */
+  agent?: object;
 }
 
 export interface Response {
@@ -23,10 +25,10 @@ export interface Response {
 }
 
 /** It follows no redirect. `signal` ends it at any point. */
-export function send(url: URL, { method, headers, body }: Request, signal: AbortSignal): Promise<Response> {
-  const { client, agent } = url.protocol === "https:" ? secure : plain;
+export function send(url: URL, { method, headers, body, agent }: Request, signal: AbortSignal): Promise<Response> {
+  const { client, shared } = url.protocol === "https:" ? secure : plain;
   return new Promise((resolve, reject) => {
-    const request = client.request(url, { method, headers, agent, signal }, (response) => {
+    const request = client.request(url, { method, headers, agent: agent ?? shared, signal }, (response) => {
       text(response).then((whole) => resolve({ status: response.statusCode, headers: response.headers, text: whole }), reject);
     });
     request.on("error", reject).end(body);

@@ -1,8 +1,10 @@
 // What the client makes of a gateway that fails. tests/cluster/test_clients.py runs it against a real one.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { EventEmitter, once } from "node:events";
 import http from "node:http";
+import https from "node:https";
 import { Readable } from "node:stream";
 import test from "node:test";
 
@@ -182,4 +184,31 @@ test("a verdict is compared with what was sent, in any form, whatever becomes of
   const order = { ...payment, reference: "4A6F".padEnd(32, "0"), remittance: undefined };
   const serve = () => ((order.amount = 1n), { ...verdict, reference: "Jo" });
   await withNetwork(serve, async () => assert.equal((await new Gateway("http://bank", { patienceMs: 1000 }).transfer("rent", order)).status, "settled"));
+});
+
+test("over https, an agent brings a private CA and a client certificate, and the default trusts no stranger", async () => {
+  const selfSigned = (name) => execFileSync("openssl", [
+    "req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", "-", "-subj", `/CN=${name}`, "-addext", "subjectAltName=IP:127.0.0.1",
+  ], { stdio: "pipe" });
+  // Each holds a key and its certificate.
+  const [bank, teller] = [selfSigned("bank"), selfSigned("teller")];
+  const callers = [];
+  // It lets in a caller without a certificate, so that only the client's own check keeps one away.
+  const tls = { key: bank, cert: bank, ca: teller, requestCert: true, rejectUnauthorized: false };
+  const server = https.createServer(tls, (request, response) => {
+    callers.push(request.socket.authorized && request.socket.getPeerCertificate().subject.CN);
+    request.resume().on("end", () => settled(response));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const url = `https://127.0.0.1:${server.address().port}`;
+  try {
+    const own = { ca: bank, key: teller, cert: teller };
+    assert.equal((await pay(new Gateway(url, { agent: new https.Agent(own) }))).status, "settled");
+    assert.equal((await pay(new Gateway(url, { patienceMs: 500 }))).status, "unknown");
+    assert.deepEqual(callers, ["teller"]);
+    for (const agent of [own, null, false]) assert.throws(() => new Gateway(url, { agent }), TypeError);
+  } finally {
+    server.close();
+    server.closeAllConnections();
+  }
 });
