@@ -3,7 +3,7 @@
 **Now.** Statements and resends [keep pace](../history-in-an-overload.md), and the busiest gateways [no longer stand still](s1620-a-gateway-loses-part-of-its-own-window.md). In three runs of the test every row was answered, and rightly.
 **The test still failed each time:** it wants 90% of capacity in every 10 s, and its worst 10 s had 90% (just under), 78% and 79%. The first two runs also had that standstill.
 The dip lasts while look-ups of old entries take about a quarter of the four cores. Capacity is measured on a young ledger, whose statements are all in memory. Afterwards 126 to 149% settles.
-The test still passes only at 90%. From 75% up to that, it now counts as this bug's expected failure, and below that it fails.
+For a while the test had a second floor: from 75% up to 90% counted as this bug's expected failure. That path skipped the check of the load generator's exit status, and the floor is gone.
 **It then failed outright again,** in one run on a quiet machine with [the gateway's new rules](../when-a-gateway-holds-calls-back.md): 90%, 74% and 73% of a capacity of 61,035. The old rules did not run beside them, so the new ones may have made it worse.
 
 Across sites at 22,000 a second, which is a little above capacity, killing two seats' doors took the rate to 8,000 to 14,500 for the 15 s that the run had left, with 700 dials a second. That was not traced.
@@ -12,8 +12,8 @@ What follows is from before.
 **How it showed.** Four seats on four cores of a busy machine were offered 140,000 rows a second for 26 s. All payments settled. But the leader changed about 11 times,
 and 6,800 statements and resends, of 3.7 million rows, still waited 47 s after the surge. In the run before, those were being answered at 700 a second.
 
-**Found by** `test_an_overload_beyond_the_peak_of_four_cores_clears_by_itself`. It counts as an expected failure only if statements and resends are all that is left waiting.
-A wrong answer, a crash, an unanswered payment, too many sends or too low a rate fails it. How many are left depends on the machine, so it may also pass.
+**Found by** `test_an_overload_beyond_the_peak_of_four_cores_clears_by_itself`. Only a rate under 90% of capacity counts as its expected failure, and that is checked last.
+A wrong answer, a crash, any unanswered row, the load generator's exit status, too many sends or a backlog at the end fails it. The mark is strict, so a run that keeps 90% fails too, until the mark is removed. It has not been run in this form.
 
 `BusyMachines.NorDoLongWaitsThatAllSeatsShare` showed the change of leader every time, in the simulator: each replica in turn waits 90 ms for a processor.
 [Leaders' debts](../one-debt-for-each-leader.md) fixed that. The real overload has not been run with them, and all that follows is from before.

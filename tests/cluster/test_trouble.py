@@ -5,13 +5,12 @@ assert speed, so they need a quiet machine of 32 cores."""
 
 import os
 from contextlib import contextmanager
-from dataclasses import replace
 from itertools import count
-from math import inf
 
 import pytest
 
 from harness import Shape
+from harness.known_bug import expect, known_bug
 from harness.play import Play
 from harness.trouble import FOR_EVER
 
@@ -60,6 +59,7 @@ def capacity_of(cluster):
             return rate / 1.25
 
 
+@known_bug("S370")
 def test_an_overload_beyond_the_peak_of_four_cores_clears_by_itself(troubled_cluster, request):
     cores = sorted(os.sched_getaffinity(0))
     with only_on(cores[:4]):
@@ -71,25 +71,11 @@ def test_an_overload_beyond_the_peak_of_four_cores_clears_by_itself(troubled_clu
     play.phase("calm", 2)
     surge = [play.phase(f"2.5 times {capacity:.0f}", 10) for _ in range(3)]
     after = [play.phase("after", 10) for _ in range(6)]
-    play.end()
-    play.check_answers()
+    play.judge()
     assert play.report["sends"] < 1.2 * play.report["offered"]
-    look_ups = play.times_of("statement", "resend")
-    assert play.report["unknown"] == sum(done_s == inf for _, done_s in look_ups)
-
-    def keeps_up(phases, share=0.9):
-        return has_cleared(phases[-1]) and all(phase.answered_per_s >= share * capacity or has_cleared(phase) for phase in phases)
-
-    def without_look_ups(phase):
-        return replace(phase, waiting_at_end=phase.waiting_at_end - sum(due_s <= phase.end_s < done_s for due_s, done_s in look_ups))
-
-    of_payments = surge + [without_look_ups(phase) for phase in after]
-    assert keeps_up(of_payments, share=0.75), "worse than S370"
-    if not keeps_up(of_payments):
-        pytest.xfail("S370: for a while, under 90% of capacity settles")
-    if play.report["unknown"] > 0 or not keeps_up(after):
-        pytest.xfail("S370: statements and resends, and nothing else, are left waiting")
-    assert play.bench.returncode == 0
+    assert has_cleared(after[-1])
+    expect(all(phase.answered_per_s >= 0.9 * capacity or has_cleared(phase) for phase in surge + after),
+           "90% of capacity settles while a backlog lasts")
 
 
 def test_peak_is_carried_between_distant_seats_that_lose_packets(network, start):

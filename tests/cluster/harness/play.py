@@ -82,13 +82,6 @@ class Play:
         assert self.report["unknown"] == 0 and self.bench.returncode == 0
         self.check_answers()
 
-    def times_of(self, *operations):
-        """For each such row, the seconds at which it was due and answered. The second is infinite if it never was."""
-        with self._record.open() as rows:
-            next(rows)
-            return [(int(due_us) / 10**6, float(done_us or "inf") / 10**6)
-                    for due_us, _, done_us, _, operation, *_ in csv.reader(rows) if operation in operations]
-
     def check_answers(self):
         journal = self.cluster.home / "journal"
         self.cluster.run("audit", "--export", journal)
