@@ -70,11 +70,16 @@ def test_damage_in_all_seats_but_one_is_bypassed_and_repaired(new_cluster):
     wait_until("the repairs are reported", lambda: all(f"segment {number} is repaired" in cluster.log(seat)
                                                        for seat in range(1, cluster.replicas) for number in (0, 1, 2)))
     for seat in range(cluster.replicas):
-        # A vault and its successor may both report a repair. The copies above show that it was written once.
+        # A vault and its successor may both report a repair. The count of copies shows that it was written once.
         reports = re.findall(r'"incarnation":(\d+),"message":"(\w+ [\d-]+) is repaired', cluster.log(seat))
-        assert len(set(reports)) == len(reports) == cluster.log(seat).count(" is repaired")
+        assert len(reports) == cluster.log(seat).count(" is repaired")
         assert {what for _, what in reports} == ({"segment 0", "segment 1", "segment 2"} if seat else set())
+        for segment in {what for _, what in reports}:
+            first, *later = sorted(int(incarnation) for incarnation, what in reports if what == segment)
+            assert later in ([], [first + 1]), reports
     cluster.verify()
+    for store in harmed:
+        assert [len(copies_of(store, number)) for number in (0, 1, 2)] == [2, 2, 1]
 
 
 def test_a_segment_damaged_in_every_seat_heals_and_a_planted_file_saves_no_disk(new_cluster):
