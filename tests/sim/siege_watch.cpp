@@ -75,20 +75,21 @@ void SiegeWatch::on_attestation(const Attestation& attestation) {
 }
 
 void SiegeWatch::on_progress(const Lease& sender, const Progress& progress) {
+  const std::optional<SeatMachines::Room> own = world_.seats[sender.terms.seat]->incumbent();
+  std::optional<ReplicaReport> report;
+  if (own && honest_replica(*own) != nullptr) report = own->process()->replica()->report();
+  if (report) leaders_[{report->epoch, report->view}] = report->leader;
   if (progress.epoch != epoch_ || progress.view <= view_) return;
   if (stage_.now() < start_of_time + cold_start) {
     view_ = progress.view;
     return;
   }
-  const std::optional<SeatMachines::Room> own = world_.seats[sender.terms.seat]->incumbent();
-  if (!own || honest_replica(*own) == nullptr) return;
-  const ReplicaReport report = own->process()->replica()->report();
-  if (report.epoch != epoch_) return;
-  const u64 seats = world_.seats.size();
+  if (!report || report->epoch != epoch_) return;
   const View ended = std::exchange(view_, progress.view);
-  const auto deposed =
-      static_cast<Seat>((report.leader + seats - (report.view.value - ended.value) % seats) % seats);
-  const std::optional<SeatMachines::Room> room = world_.seats[deposed]->incumbent();
+  const auto deposed = leaders_.find({epoch_, ended});
+  if (deposed == leaders_.end())
+    return stage_.fail("view {} of epoch {} ended, though no honest replica spoke in it", ended, epoch_);
+  const std::optional<SeatMachines::Room> room = world_.seats[deposed->second]->incumbent();
   const Process* leader = room ? honest_replica(*room) : nullptr;
   if (leader == nullptr || !leader->is_voting()) return stage_.count("faulty leaders deposed in sieges");
   stage_.fail("the honest leader {} was deposed on a sound network, in epoch {}, view {}",

@@ -51,6 +51,7 @@ class SiegeWatch {
   Height height_;
   Tips executed_;
 
+  std::map<std::pair<Epoch, View>, Seat> leaders_;  // they follow a ranking, not the seats' numbers
   std::map<std::pair<LaneId, Digest>, Wait> waits_;
   std::deque<std::pair<Time, Height>> attested_;  // lately, and the last before that
   std::map<PublicKey, Time> running_since_;       // of the honest replicas
