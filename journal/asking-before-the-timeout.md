@@ -12,7 +12,7 @@ A question costs little, since [a door holds it](races-and-trials.md) while it w
 | Ask after 40 ms | Built. **Questions are not as cheap as we thought.** Idle doors invite a copy, and doors of 0.3.2 are asked again and again. `QuickestDoor.*` had 1.068 messages a request against its limit of 1.03, and `Storms.*` 1.28 against 1.25 |
 | Go by the doors' distance | On paper. It says nothing of slow disks, and most gateways have one door that is near |
 | Ask each door for its wait on connecting | On paper. f more messages for each gateway |
-| **The greeting tells the usual wait** | Chosen. It costs 8 bytes. The shortest counts, so a liar can cause one early race, and no delay |
+| **The greeting tells the usual wait** | Chosen. It costs 8 bytes. The shortest counts, so a liar cannot put the questions off. But [it can win the early race](bugs/s1970-a-false-usual-wait-wins-a-race.md) |
 
 ## After stalls
 | Option | Outcome |

@@ -66,6 +66,6 @@ A 32-core AMD EPYC with one compilation, whose host withheld up to 0.4 cores. Ol
 | Doors' cores from 10 to 15 s | 2.88, 2.95, 2.85 | 2.91, 2.97, 2.89 |
 
 **The wait in the gateway is gone, and p99 did not move.** This cluster answers in 120 ms, under even the old bound, so the run does not show the case of the full size. In 20 s, the slowest 1% are the requests that first meet a silent door.
-Those wait about 650 ms, which is twice the timeout that this latency calls for. Stalls, and the change of leader that came with the attack, may have doubled it. That was not traced. Shorter answers saved no processor time that this run could show.
+Those wait about 650 ms, which is twice the timeout that this latency calls for. We guessed that stalls had doubled it. In the simulator they had not: spare doors [overstate their wait](bugs/s1971-a-busy-door-overstates-its-wait.md), and invite the copy late. Shorter answers saved no processor time that this run could show.
 
 6,000 gateways also resent in one instant, at seven seats on one site, 3 s after two fell silent. The longest wait was 250, 233 and 263 ms before, and 241, 244 and 225 now.

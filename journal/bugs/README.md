@@ -146,6 +146,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S200: A door opens before it hears that the replicas are full](s200-a-door-opens-before-it-hears.md)
 - [S462: A door tells every member of a flooder's wait](s462-a-door-tells-all-of-a-flooders-wait.md)
 - [S1620: A gateway with a backlog loses part of each window, and stands still](s1620-a-gateway-loses-part-of-its-own-window.md)
+- [S1971: A door that is never idle overstates its wait, and invites copies late](s1971-a-busy-door-overstates-its-wait.md)
 - [W26: A door's word names a flooder](w26-a-door-names-a-flooder.md)
 
 ## Wardens and hosts
@@ -298,6 +299,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S1180: After an overload, a gateway's payments wait behind its member's statements](s1180-payments-wait-behind-statements.md)
 - [S1520: After a stall, doors that vanish are replaced late](s1520-a-stall-hides-doors-that-vanish.md)
 - [S1640: A seat that ignores a long page slows it by seconds for each 16 entries](s1640-a-silent-seat-slows-a-long-page.md)
+- [S1970: A spare door that feigns a short wait can win a new gateway's first race](s1970-a-false-usual-wait-wins-a-race.md)
 - [W2: A key that names no gateway pays again through the member's other one](w2-a-key-that-names-no-gateway-pays-twice.md)
 - [W37: A key in quotation marks is taken for the key without them](w37-a-key-in-quotes-is-another-key.md)
 - [W90: Calls that were given up look like a flood](w90-calls-that-were-given-up-look-like-a-flood.md)

@@ -1,6 +1,7 @@
 // A gateway asks its spare doors before its timeout, if that is only a guess or is very long.
 // All times here are simulated.
 
+#include "fakes/known_bug.hpp"
 #include "unit/client/gateway_fixture.hpp"
 
 namespace keelhold::fakes {
@@ -54,6 +55,33 @@ TEST_F(EarlyQuestions, ADoorThatFeignsAShortWaitCausesOneRaceAndGainsNothing) {
   restart();
   EXPECT_EQ(first_seat(), favourites()[0]);
   EXPECT_EQ(gateway()->router().counts().races, 1U);
+}
+
+TEST_F(EarlyQuestions, ADoorThatFeignsAShortWaitAndRidesFreeDelaysNoPayment) {
+  std::ranges::fill(service.manners, Manners{.delay = 70ms});
+  service.manners[favourites()[1]].free_rides = true;
+  tell_of(favourites()[1], 1us);
+  restart();
+  Duration longest{};
+  for (int payments = 0; payments < 12; ++payments) {
+    longest = std::max(longest, time_to_pay());
+    run_for(200ms);
+  }
+  const KnownBug known("S1970");
+  EXPECT_LT(longest / 1ms, 100);
+}
+
+TEST_F(EarlyQuestions, ADoorThatFeignsAShortWaitAndRidesFreeCausesFewRaces) {
+  std::ranges::fill(service.manners, Manners{.delay = 120ms});
+  service.manners[favourites()[1]].free_rides = true;
+  tell_of(favourites()[1], 1us);
+  restart();
+  for (int payments = 0; payments < 100; ++payments) {
+    time_to_pay();
+    run_for(200ms);
+  }
+  const KnownBug known("S1970");
+  EXPECT_LE(gateway()->router().counts().races, 7U);
 }
 
 TEST_F(EarlyQuestions, StallsInARowHideASilentDoorForTwoSecondsAtMost) {

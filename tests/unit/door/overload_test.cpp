@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fakes/known_bug.hpp"
 #include "unit/door/lone_door.hpp"
 
 namespace keelhold {
@@ -34,6 +35,22 @@ TEST_F(StalledDoor, TellsItsLongestWaitAndSoonForgetsIt) {
   tell({4, 5, 6}, execute(second));
   settle(1s);
   EXPECT_EQ(told_wait(), 0s);
+}
+
+TEST_F(StalledDoor, ThatIsNeverIdleTellsOfNoLongerWaitThanAnyRequestHasHad) {
+  Duration longest_wait{};
+  Duration longest_told{};
+  Time sent = scheduler.now();
+  SharedBatch batch = pay();
+  for (int payments = 0; payments < 20; ++payments) {
+    const Time next_sent = scheduler.now();
+    tell({4, 5, 6}, execute(std::exchange(batch, pay())));
+    longest_wait = std::max(longest_wait, scheduler.now() - std::exchange(sent, next_sent));
+    longest_told = std::max(longest_told, told_wait());
+  }
+  ASSERT_EQ(answered.size(), 20U);
+  const KnownBug known("S1971");
+  EXPECT_LE(longest_told / 1ms, longest_wait / 1ms);
 }
 
 }  // namespace
