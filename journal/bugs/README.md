@@ -369,6 +369,10 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W1500: pay-file misses a currency in the amount's heading, and refuses some files that contradict nothing](w1500-pay-file-misses-a-currency-in-the-amounts-heading.md)
 - [W1582: `set-time` without a motion file ends every hold without a word](w1582-set-time-ends-holds-without-a-word.md)
 - [W1583: pay-file misses a currency in a title, and refuses a currency's name](w1583-pay-file-misses-a-currency-in-a-title.md)
+- [W1940: A NACHA file pays partly under a cap](w1940-a-nacha-file-pays-partly-under-a-cap.md)
+- [W1941: A NACHA return goes to another originator](w1941-a-nacha-return-goes-to-another-originator.md)
+- [W1942: Without the envelope key, a NACHA return goes to the rest](w1942-a-return-without-its-envelope-key-goes-to-the-rest.md)
+- [W1943: A final statement changes after `set-time`](w1943-a-final-statement-changes-after-set-time.md)
 
 ## Audits
 - [G922: An audit never ends while accounts are opened](g922-an-audit-never-ends-while-accounts-are-opened.md)

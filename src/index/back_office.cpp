@@ -39,13 +39,15 @@ OrProblem<PeriodEvents> events_of_window(const Inquiry& inquiry, WindowNumber wi
 }
 
 OrProblem<PeriodEvents> events_between(const Inquiry& inquiry, const Period& period, const Moment& moment) {
-  const bool is_final = period.to && *period.to <= moment.time;
-  const auto last = is_final ? inquiry.last_before(*period.to, moment) : moment.sequence;
+  const bool has_ended = period.to && *period.to <= moment.time;
+  const auto last = has_ended ? inquiry.last_before(*period.to, moment) : moment.sequence;
   KEELHOLD_TRY_READ(last);
   const auto after = period.from ? inquiry.last_before(*period.from, moment) : 0;
   KEELHOLD_TRY_READ(after);
-  return PeriodEvents{
-      .range = {*after, *last}, .to = is_final ? *period.to : moment.time, .is_final = is_final};
+  // While the ledger's clock is ahead, `set-time` can bring the period back.
+  return PeriodEvents{.range = {*after, *last},
+                      .to = has_ended ? *period.to : moment.time,
+                      .is_final = has_ended && *period.to <= inquiry.reader.runtime().now()};
 }
 
 }  // namespace

@@ -67,8 +67,10 @@ Outcome<> check_means(const Means& means, const Needs& needs) {
   }
   const auto& cap = means.member.limits.net_debit_cap;
   if (cap && needs.to_others > 0 && means.member.debt.value() + needs.to_others > *cap) {
-    return refuse("paying {} to other members would take the debt of {} above the net debit cap of {}",
-                  needs.to_others, means.member.debt.value(), *cap);
+    return refuse(
+        "paying {} to other members would take the debt, of up to {} as windows are settled, above the net "
+        "debit cap of {}",
+        needs.to_others, means.member.debt.value(), *cap);
   }
   if (const auto& limit = means.key.key.max_paid; limit && means.key.paid.value() + total > *limit) {
     return refuse("this gateway's key may pay {} in a window, has paid {}, and the file needs {}", *limit,

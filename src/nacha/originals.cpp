@@ -22,11 +22,24 @@ struct Likeness {
   auto operator<=>(const Likeness&) const = default;
 };
 
+// What tells equal payments apart. A return should repeat it, but not every core system does.
+struct Marks {
+  std::string company;
+  char account_kind = 0;
+
+  bool operator==(const Marks&) const = default;
+};
+
+Marks marks_of(Record batch, Record entry) {
+  return {std::string(batch_header::company.text(batch)), detail::code.in(entry).front()};
+}
+
 struct Candidate {
   Position position = 0;
   Time time;
   AccountId debit = 0;
   AccountId credit = 0;
+  Marks marks;
 };
 
 struct Wanted {
@@ -67,16 +80,25 @@ class Search {
     return {};
   }
 
-  std::map<std::size_t, ReturnPayment> choose() {
+  Outcome<std::map<std::size_t, ReturnPayment>> choose() {
     std::map<std::size_t, ReturnPayment> returns;
     for (auto& [likeness, wanted] : wanted_) {
+      // The rest is for good, and the ACH operator would pay back what never came through it.
+      const auto unread = unreadable_.find({likeness.amount, likeness.trace, likeness.payer});
+      if (wanted.candidates.empty() && unread != unreadable_.end()) {
+        return refuse(
+            "line {} may return the payment at journal position {}, whose envelope does not open here. Add "
+            "its envelope key, or take the line out and return that payment by its position",
+            file_.entries()[wanted.entries.front()].line, unread->second);
+      }
       std::ranges::sort(wanted.candidates, std::greater(), &Candidate::position);
       std::set<Position> taken;
       for (const std::size_t index : wanted.entries) {
         const FileEntry& entry = file_.entries()[index];
         if (wanted.candidates.empty()) break;
-        const Candidate& original =
-            best_of(wanted.candidates, batch_header::effective.date(entry.batch), taken);
+        const std::vector<Candidate> marked = with_marks_of(index, wanted.candidates);
+        const Candidate& original = best_of(marked.empty() ? wanted.candidates : marked,
+                                            batch_header::effective.date(entry.batch), taken);
         taken.insert(original.position);
         returns[index] = {original.credit, original.debit, likeness.amount, parts_.reference_of(index),
                           ReturnDetails{original.position, likeness.amount, original.time,
@@ -87,11 +109,21 @@ class Search {
   }
 
  private:
+  std::vector<Candidate> with_marks_of(std::size_t index, std::vector<Candidate> candidates) const {
+    const FileEntry& entry = file_.entries()[index];
+    const Marks marks = marks_of(entry.batch, entry.records);
+    std::erase_if(candidates, [&](const Candidate& one) { return one.marks != marks; });
+    return candidates;
+  }
+
   Time needed_from() const {
     Time from = first_date_;
     for (const auto& [likeness, wanted] : wanted_) {
-      if (wanted.candidates.empty()) return horizon_;
-      from = std::min(from, day_of(std::ranges::max(wanted.candidates, {}, &Candidate::time).time));
+      for (const std::size_t index : wanted.entries) {
+        const std::vector<Candidate> marked = with_marks_of(index, wanted.candidates);
+        if (marked.empty()) return horizon_;
+        from = std::min(from, day_of(std::ranges::max(marked, {}, &Candidate::time).time));
+      }
     }
     return std::max(from, horizon_);
   }
@@ -108,12 +140,19 @@ class Search {
     const auto payment = payment_of(*entry);
     if (!session_.is_incoming(*entry) || payer == nullptr || !payment) return;
     const auto parties = session_.acting().payments.open(payer->member, *payment);
-    if (!parties) return;
     const RoutingNumber routing = payer->listing.routing;
-    const auto found = wanted_.find(
-        {entry->amount, trace_of(*payment, routing, sequence), routing, parties->creditor.account});
-    if (found != wanted_.end())
-      found->second.candidates.push_back({event.position, entry->time, entry->debit, entry->credit});
+    Likeness likeness{entry->amount, trace_of(*payment, routing, sequence), routing};
+    if (!parties) {
+      unreadable_.emplace(std::move(likeness), event.position);
+      return;
+    }
+    likeness.account = parties->creditor.account;
+    const auto found = wanted_.find(likeness);
+    if (found == wanted_.end()) return;
+    const auto exported = entry_for({*payment, *parties, payer->listing, entry->time, sequence});
+    if (!exported) return;
+    found->second.candidates.push_back({event.position, entry->time, entry->debit, entry->credit,
+                                        marks_of(exported->batch, exported->records)});
   }
 
   // One of the day that the return names, or else of the newest one's. If all of that day's have been
@@ -137,6 +176,7 @@ class Search {
   Time first_date_ = never;
   std::set<Amount> amounts_;
   std::map<Likeness, Wanted> wanted_;
+  std::map<Likeness, Position> unreadable_;  // with no account
   std::set<Position> returned_;
 };
 
@@ -145,7 +185,7 @@ class Search {
 Outcome<std::map<std::size_t, ReturnPayment>> find_originals(Session& session, const File& file,
                                                              const Parts& parts, SequenceNumber events) {
   Search search(session, file, parts);
-  return search.read_back(events).map([&] { return search.choose(); });
+  return search.read_back(events).and_then([&] { return search.choose(); });
 }
 
 }  // namespace keelhold::nacha

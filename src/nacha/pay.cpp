@@ -25,6 +25,7 @@ class Run {
     return session_.read_listings()
         .and_then([&] { return check_debits(file_, session_.own().listing.routing); })
         .and_then([&] { return read_means(); })
+        .and_then([&] { return raise_debt_to_highest(); })
         .and_then([&] { return open_book(key_files); })
         .and_then([&] { return read_earlier(); })
         .and_then([&] { return plan(); })
@@ -58,6 +59,27 @@ class Run {
           admissions_ = options_.admissions.value_or(readings.admissions);
           ledger_time_ = readings.attested->header.time;
         });
+  }
+
+  // The ledger holds the cap against the highest debt that settling the closed windows will leave.
+  Outcome<> raise_debt_to_highest() {
+    if (!means_.member.limits.net_debit_cap) return {};
+    ActingGateway& acting = session_.acting();
+    __int128 rise = 0;
+    for (WindowNumber window = means_.member.window - 1; window > 0; --window) {
+      const auto readings = session_.read({ReadWindow{window}});
+      if (!readings) return tl::unexpected(readings.error());
+      const auto* reading = std::get_if<WindowReading>(&readings->reads.front());
+      if (reading == nullptr || reading->state != WindowState::closed) break;
+      const auto event = acting.await<PageEntry>(
+          [&](auto done) { acting.gateway.entry_at(reading->entry, session_.deadline(), std::move(done)); });
+      const auto entry = event ? decode_view(event->view) : failure("it was not read");
+      const auto* closing = entry ? std::get_if<tail::Window>(&entry->tail) : nullptr;
+      if (closing == nullptr) return session_.unread(ReadError::unavailable);
+      rise = std::max<__int128>(0, rise + closing->totals.net());
+    }
+    means_.member.debt += rise;
+    return {};
   }
 
   Outcome<> open_book(Files& key_files) {

@@ -231,6 +231,13 @@ def test_what_came_before_the_feed_is_not_guessed(is_upgraded, network, new_clus
     assert [one for one in listed if one < 100] == [one for one in range(100) if gateway.get(f"/v1/accounts/{one}/balance").code == 200]
 
 
+def test_no_period_is_final_by_a_ledger_clock_that_is_ahead(new_cluster):
+    bank = new_cluster(shape=SHAPE)
+    admin("set-time", "--dir", bank.dir, "--not-before", "2100-01-01")
+    bank.run("transfer", 0, 1, 5)
+    assert [bank.json("balance", 1, "--at", day)["final"] for day in ("2001-01-01", "2099-01-01")] == [True, False]
+
+
 def test_the_page_on_statements(run_page, scratch):  # noqa: F811
     printed = run_page("docs/developer/statements.md")
     assert "It was returned at position 1" in printed and '"closing_balance"' in printed and ",transfer,,25.00," in printed

@@ -88,6 +88,42 @@ def test_a_payroll_goes_out_and_its_returns_come_back(bank):
     assert ADA.trace.encode() in journal and not [text for text in (b"BYRON", b"0012345", b"EMP-2", b"ACME") if text in journal]
 
 
+def test_a_closed_windows_credit_is_no_room_for_a_file(bank):
+    admin("set-limits", "--dir", bank.dir, "--institution", 0, "--net-debit-cap", 500)
+    for window, (debit, credit, amount) in enumerate([(0, 1, 100), (1, 0, 1000), (0, 1, 200)], 1):
+        bank.run("transfer", debit, credit, amount)
+        admin("close-window", "--dir", bank.dir, "--window", window)
+    # The debt is -700, and will be 200 once two windows are settled.
+    assert "debt, of up to 200" in pay(bank, nacha([ADA, GRACE._replace(amount=1)]))["error"]
+    assert gains(bank, 4) == [0]
+    assert counts(pay(bank, nacha([ADA]))) == {"paid": 1}
+
+
+def test_a_return_among_equal_payments_goes_to_its_own_originator(bank):
+    def of_company(company: str, text: str) -> str:
+        return text.replace("1234567890", company)
+
+    saved = ADA._replace(code=32)
+    for debit, company, entry, modifier in (4, "1" * 10, saved, "A"), (8, "1" * 10, ADA, "B"), (12, "2" * 10, saved, "C"):
+        assert counts(pay(bank, of_company(company, nacha([entry], modifier=modifier)), debit=debit)) == {"paid": 1}
+    back = nacha([saved.returned()], bank=ROUTING[1])
+    assert counts(pay(bank, of_company("1" * 10, back), debit=1)) == {"paid": 1}
+    assert gains(bank, 4, 8, 12) == [0, -300, -300]
+    # A core system that writes its own identification there still returns a payment.
+    assert counts(pay(bank, nacha([saved.returned()], bank=ROUTING[1], modifier="B"), debit=1)) == {"paid": 1}
+    assert gains(bank, 4, 8, 12) == [0, -300, 0]
+
+
+def test_a_return_waits_for_the_envelope_key_of_its_payment(bank):
+    assert counts(pay(bank, nacha([ADA]))) == {"paid": 1}
+    back, rest = nacha([ADA.returned()], bank=ROUTING[1]), bank.home / "rest.ach"
+    (bank.dir / "envelope-keys").rename(bank.home / "away")
+    assert "line 3 may return the payment" in pay(bank, back, "--rest", rest, debit=1)["error"] and not rest.exists()
+    (bank.home / "away").rename(bank.dir / "envelope-keys")
+    assert counts(pay(bank, back, "--rest", rest, debit=1)) == {"paid": 1}
+    assert gains(bank, 4, 1) == [0, 0]
+
+
 def test_a_file_pays_once_through_a_kill_rivals_and_a_bank_that_joins(bank):
     entries = [Entry(ROUTING[2 if 140 <= index < 300 else 1], str(index), 1 + index % 3) for index in range(6000)]
     path, rest = bank.home / "large.ach", bank.home / "rest.ach"
