@@ -19,14 +19,12 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [R995: `join` is silent about hosts that came later](r995-join-is-silent-about-later-hosts.md)
 - [R1231: A stop after many restores raises no alarm that names `recover`](r1231-no-alarm-names-recover.md)
 - [R1440: Under a short period, an overload that all seats share ends leases](r1440-an-overload-outlasts-a-short-slack.md)
-- [R1761: A killed recycler's program goes on](r1761-a-killed-recyclers-program-goes-on.md)
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
 - [S1380: Hidden lanes depose an honest leader at the furthest site](s1380-hidden-lanes-depose-a-far-leader.md)
-- [S1760: Stalls in a row stretch a gateway's timeout, and hide a silent door](s1760-stalls-stretch-a-gateways-timeout.md)
-- [S1763: A new gateway's first request waits 400 ms at a silent door](s1763-a-new-gateway-waits-at-a-silent-door.md)
+- [S1970: A spare door that feigns a short wait can win a new gateway's first race](s1970-a-false-usual-wait-wins-a-race.md)
+- [S1971: A door that is never idle overstates its wait, and invites copies late](s1971-a-busy-door-overstates-its-wait.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
-- [W1762: The audit trusts an admission's list of the gateways that share a founding key](w1762-the-audit-trusts-who-shares-a-key.md)
 
 ## Ordering
 - [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md)
@@ -146,7 +144,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S200: A door opens before it hears that the replicas are full](s200-a-door-opens-before-it-hears.md)
 - [S462: A door tells every member of a flooder's wait](s462-a-door-tells-all-of-a-flooders-wait.md)
 - [S1620: A gateway with a backlog loses part of each window, and stands still](s1620-a-gateway-loses-part-of-its-own-window.md)
-- [S1971: A door that is never idle overstates its wait, and invites copies late](s1971-a-busy-door-overstates-its-wait.md)
 - [W26: A door's word names a flooder](w26-a-door-names-a-flooder.md)
 
 ## Wardens and hosts
@@ -197,6 +194,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [R1016: A host that ran on through its seat's restore ignores the warden](r1016-a-running-host-ignores-a-restored-warden.md)
 - [R1140: No alarm says that transfers are refused](r1140-no-alarm-says-that-transfers-are-refused.md)
 - [R1560: `clock_wrong` outlasts the wrong clock](r1560-clock-wrong-outlasts-the-wrong-clock.md)
+- [R1761: A killed recycler's program goes on](r1761-a-killed-recyclers-program-goes-on.md)
 - [S30: False signatures keep a warden from reading the clocks](s30-false-signatures-keep-wardens-busy.md)
 - [S461: A stolen warden's key uses up the connections to an honest seat](s461-a-stolen-warden-uses-up-a-links-dials.md)
 - [S990: Attested headers escape a warden's limit on checks](s990-headers-escape-a-wardens-limit-on-checks.md)
@@ -299,7 +297,8 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S1180: After an overload, a gateway's payments wait behind its member's statements](s1180-payments-wait-behind-statements.md)
 - [S1520: After a stall, doors that vanish are replaced late](s1520-a-stall-hides-doors-that-vanish.md)
 - [S1640: A seat that ignores a long page slows it by seconds for each 16 entries](s1640-a-silent-seat-slows-a-long-page.md)
-- [S1970: A spare door that feigns a short wait can win a new gateway's first race](s1970-a-false-usual-wait-wins-a-race.md)
+- [S1760: Stalls in a row stretch a gateway's timeout, and hide a silent door](s1760-stalls-stretch-a-gateways-timeout.md)
+- [S1763: A new gateway's first request waits 400 ms at a silent door](s1763-a-new-gateway-waits-at-a-silent-door.md)
 - [W2: A key that names no gateway pays again through the member's other one](w2-a-key-that-names-no-gateway-pays-twice.md)
 - [W37: A key in quotation marks is taken for the key without them](w37-a-key-in-quotes-is-another-key.md)
 - [W90: Calls that were given up look like a flood](w90-calls-that-were-given-up-look-like-a-flood.md)
@@ -386,6 +385,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W923: Resumed audits skip the entries beyond a range](w923-resumed-audits-skip-entries-beyond-a-range.md)
 - [W924: An audit's state outlasts its export](w924-an-audits-state-outlasts-its-export.md)
 - [W979: An incomplete audit exits with 0](w979-an-incomplete-audit-exits-with-0.md)
+- [W1762: The audit trusts an admission's list of the gateways that share a founding key](w1762-the-audit-trusts-who-shares-a-key.md)
 
 ## Recovery
 - [G713: A restored ledger passes for an upgraded one](g713-a-restored-ledger-passes-for-an-upgraded-one.md)

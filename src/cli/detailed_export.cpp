@@ -155,6 +155,7 @@ struct TypedCells {
   void operator()(const tail::Delegated& delegated) {
     const auto& [number, officers, threshold, clerk] = delegated.delegation;
     std::vector<std::string> keys;
+    keys.reserve(officers.size());
     for (const PublicKey& key : officers) keys.push_back(to_hex(key));
     add("delegation", number);
     add("officers", fmt::to_string(fmt::join(keys, "+")));

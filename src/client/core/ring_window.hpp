@@ -31,7 +31,7 @@ class RingWindow {
     position_ = std::max(position_, result.position);
     seen_at_ = now;
     // What the ring turned while the gateway had nothing to send does not count.
-    const double share_in_flight = (now - sent.at + 1us) / (now - sent.seen_at + 1.0us);
+    const double share_in_flight = in_seconds(now - sent.at + 1us) / in_seconds(now - sent.seen_at + 1us);
     const auto overtaken_by = static_cast<u64>(
         static_cast<double>(result.position - std::min(result.position, sent.position)) * share_in_flight);
     const bool has_turned = overtaken_by >= limits::remembered_calls;
