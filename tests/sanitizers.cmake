@@ -24,7 +24,7 @@ if(KEELHOLD_SANITIZER STREQUAL "address")
     gtest_discover_tests(scenarios TEST_PREFIX address: TEST_FILTER ${filter} NO_PRETTY_VALUES
       DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 PROPERTIES LABELS scenarios COST ${cost})
   endfunction()
-  set(slow */Moving*:StarvedSuccessors.*:Witnessed.*:*/WitnessedMoments.*:SlowStarts.*:ChokedLinks*:FullPools.*:*/CensoringDoors.*)
+  set(slow */Moving*:StarvedSuccessors.*:Witnessed.*:*/WitnessedMoments.*:SlowStarts.*:ChokedLinks*:FullPools.*:QuietBackups.*:MuteDoors.*:WitnessHosts.*:*/CensoringDoors.*)
   sanitized_scenarios(${slow} 500)
   sanitized_scenarios(-Soak*:*/Soak*:${slow} 50)
   sanitized_test(simulator keelhold-sim --seeds 1..15 --jobs 8)

@@ -70,6 +70,9 @@ Expected<Matter> draft_delegation(const Cluster& cluster, const DraftOptions& op
                                   const Changes& changes) {
   // Every key that could ask may be lost.
   if (changes.number) {
+    // The directory may not know of a dismissal, so nobody stays on its word.
+    if (changes.officers.empty() || !changes.threshold || !changes.clerk)
+      return failure("--number does not ask the cluster, so it needs --officer, --threshold and --clerk");
     const auto noted = load_delegation(ClusterDirectory(options.directory));
     KEELHOLD_TRY(noted);
     return changed(staff_under(cluster.genesis(), noted->delegation), changes);
@@ -120,9 +123,8 @@ Action delegate_command(CLI::App& command) {
           [changes](const std::string& text) { changes->clerk = parse_public_key("--clerk", text); },
           "The clerk's public key (default: as at present)")
       ->type_name("HEX");
-  add_number(
-      command, "--number", changes->number,
-      "The delegation's number. The cluster is then not asked, and the directory says who is in force");
+  add_number(command, "--number", changes->number,
+             "The delegation's number. The cluster is then not asked, so name all officers and the clerk");
   return motion_action(command,
                        [changes](const Cluster& cluster, const DraftOptions& options, Output& /*output*/) {
                          return draft_delegation(cluster, options, *changes);

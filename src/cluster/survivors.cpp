@@ -328,6 +328,11 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
   const auto noted = load_delegation(lost);
   KEELHOLD_TRY(noted);
+  if (const Delegation& given = survivors.delegation.delegation;
+      given.number > 0 && given.number == noted->delegation.number && given != noted->delegation) {
+    return failure("--delegation: {} has another delegation {}, which was in force: leave the flag out",
+                   lost.delegation().string(), given.number);
+  }
   const auto& [latest, signatures] =
       noted->delegation.number > survivors.delegation.delegation.number ? *noted : survivors.delegation;
   const bool is_signed = is_authentic(cluster, DelegationRequest{latest, signatures});

@@ -1,5 +1,7 @@
 #include "nacha/parts.hpp"
 
+#include <cctype>
+
 #include "client/text_forms.hpp"
 #include "payroll/lasting_keys.hpp"
 
@@ -12,8 +14,11 @@ std::string name_of(Record header) {
   // Writers pad a routing number there with a space or with a zero.
   std::string_view origin = file_header::origin.text(header);
   origin.remove_prefix(std::min(origin.find_first_not_of('0'), origin.size()));
+  // The format has only capitals and digits here, so a small letter names no other file.
+  std::string modifier(file_header::modifier.text(header));
+  for (char& letter : modifier) letter = static_cast<char>(std::toupper(static_cast<unsigned char>(letter)));
   return fmt::format("{}/{}/{}/{}", origin, file_header::date.in(header), file_header::time.text(header),
-                     file_header::modifier.text(header));
+                     modifier);
 }
 
 // It leaves out account numbers and names, which a seat could find by trying them.

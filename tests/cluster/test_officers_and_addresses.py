@@ -91,6 +91,12 @@ def test_a_dismissed_key_is_refused_also_after_a_recovery_from_disks_that_lack_t
     office = Office(cluster, [cluster.dir / "keys" / f"operator-{index}" for index in (0, 2)])
     cluster.transfer(0, 1, 5)
     office.appoint()
+    rival = scratch / "rival.motion"
+    draft = ["delegate", "--dir", cluster.dir, "--propose", rival, "--number", 2, "--officer", make_key(scratch / "officer")]
+    assert "--clerk" in admin(*draft, check=False)["error"]
+    admin(*draft, "--threshold", 1, "--clerk", make_key(scratch / "clerk"))
+    for key in office.root:
+        admin("sign", rival, "--key", key)
     cluster.down()
     shutil.copytree(cluster.dir / "hosts", scratch / "old-hosts")
     cluster.up()
@@ -103,6 +109,7 @@ def test_a_dismissed_key_is_refused_also_after_a_recovery_from_disks_that_lack_t
     for name in "hosts", "stores":
         shutil.rmtree(cluster.dir / name)
     (scratch / "old-hosts").rename(cluster.dir / "hosts")
+    assert "another delegation 2" in cluster.run("recover", "--delegation", rival, check=False).stderr
     assert cluster.json("recover")["delegation"] == 2
     cluster.up()
     office.sign_stolen_orders_again()

@@ -138,6 +138,9 @@ TEST(NachaFiles, KeysAndReferencesNeverChange) {
   EXPECT_EQ(format_reference(parts.reference_of(1)), "67173b63-0000002");
   EXPECT_EQ(Parts::entries_per_part, 140);
 
+  const File small_modifier = read(changed(fixture(), 1, 34, "a"));
+  EXPECT_EQ(Parts(small_modifier).key_of(1), parts.key_of(1));
+
   const File other_account = read(changed(fixture(), 3, 13, "7"));
   EXPECT_EQ(Parts(other_account).reference_of(1), parts.reference_of(1))
       << "a seat could try account numbers";
