@@ -51,3 +51,69 @@ On the busiest replica machines each processor stood still for 5 ms or more abou
 | Both | 69; 90 | 56; 73 |
 
 No leader was deposed. **So the stalls themselves cost under 10 ms.** The seconds come from queues in front of threads that then have too little time, and the simulator does not count processor time.
+
+## The voting thread and the executor, unloaded: 6e1291d9
+[Ordering](cheap-ordering-between-sites.md) and [execution](a-cheap-executor.md) were then made cheaper, and gateways [hold fewer calls back](when-a-gateway-holds-calls-back.md). Each replica host now had a machine of 6 cores, which made 77 machines.
+This is one run of 30 s at 120,000 a second, with nobody hostile. The hosts withheld 14% of the replicas' cores, where it had been 22%. So the gain is partly the layout's and the hosts'.
+
+| ms | Before | Now: half of the load machines; 90%; the last | [The limit](time-at-full-size.md#the-limit) |
+|---|---|---|---|
+| p50 | 696 | 143; 195; 311 | 43 |
+| p99 | 2,982 | 391; 713; 2,916 | 48 |
+
+| Stage: mean, and that of the slowest 1%, in ms | Before | Now |
+|---|---|---|
+| Held back in the gateway, or at another door | 211; 1,984 | 0; 9 |
+| Between gateway and door, both ways | 51; 50 | **41; 246** |
+| In the door's queue | 46; 182 | 12; 20 |
+| Between door and replica, both ways | 186; 957 | 24; 50 |
+| Until it is proposed | 146; 196 | 44; 118 |
+| Until it is locked and synced | 94; 87 | 28; 69 |
+| Until it is decided | 62; 54 | 15; 20 |
+| Execution and its queue | 72; 55 | 10; 31 |
+
+| Share of the mean machine's cores, % | Computing | In the kernel | In the tunnel | Withheld | Idle | Its disk is busy |
+|---|---|---|---|---|---|---|
+| Replica, 6 cores | 24 | 13 | 6 | 14 | 42 | 18 |
+| Door and vault, 5 | 23 | 16 | 11 | 12 | 38 | 8 |
+| Door, 3 | 20 | 13 | 15 | 26 | 27 | 0 |
+| Load, 4 | 20 | 12 | 12 | 18 | 38 | 0 |
+
+The voting thread was 38% busy on the median machine, and the executor 28%. The last load machines were last because their own hosts starved them: the worst sent its requests 1.5 s late at p99.
+
+## Twenty minutes on seven seats: 6e1291d9
+The leader's seat and one at another site played eight attacks in turn. Every seat was rebuilt at least twice. **It missed by far:** p50 was 2.0 s, p99 352 s and the longest wait 570 s, and 1.1% were unanswered at the end.
+
+| Attack | From second | The median second's p50; p99, in ms | The worst second's p99 |
+|---|---|---|---|
+| `slow-leader` | 0 | 152; 244 | 5,865 |
+| `silent` | 180 | 168; 335 | 4,588 |
+| `flood-carefully` | 420 | 397; 995 | 44,827 |
+| `flood-steadily` | 660 | **Payments stopped for 75 s** | |
+| `equivocate`, `slow-lanes`, `withhold-batches`, `slow-door` | 780 | The backlog of 9 million shrank, but never cleared | |
+
+We read these causes from the threads' use, the logs, and the bytes on each replica's sockets, four times a second.
+
+**1. One slow host is a third fault.** From second 440 one honest replica's host withheld over half of its cores, for minutes. With two seats hostile every block needed that replica, so the cluster ran at its speed.
+When the attackers voted for a while, it fell behind instead. Then they stopped, and payments waited until it had fetched a checkpoint.
+
+**2. Doors buried the replica that was behind.** It had no use for their newest batches, and dropped them. But it reported them missing, so each door sent all of them again on every beat.
+It received 250 MB a second of those, against 25 to 100 of the checkpoint that it needed, and began that fetch four times. This was one more way in which lateness added work.
+*Now a replica reports as missing only what it would keep.*
+
+**3. A new voter stopped for a checkpoint.** Over 100 million accounts one is due every 30 s, and takes 14 s to write. A successor replays twice as fast, so it catches up with one unwritten.
+When the next came due 4 s after a handover, execution seems to have stopped for 2 s, and with it the cluster. We saw the stop and the busy writer, but no log line says why it stopped.
+*Now a voter may have three unwritten, and a successor still two.*
+
+**4. A new replica checked signatures on two cores for 12 s.** Doors tell gateways of it along with their answers, at most 2,000 a second but eight at once. With longer slots the answers come in fewer lumps, so that had become 330 a second.
+*Now it is 48 at once.* We had first blamed the successor's derivation of 60,000 tag keys, which in fact ends long before its handover.
+
+**5. After the stop, history starved.** On one load machine, half of the gateways had a payment from around the stop that was never answered, though their later ones were. A quarter of its statements and a tenth of its resends went unanswered too.
+Every vault used two cores for its store. We take those payments for ones that had to be looked up in history, and did not confirm it. This is [S370](bugs/s370-what-an-overload-still-breaks.md), and it set p99.
+
+**6. A lease ended.** A rebuild took 95 s at the median, and one honest successor was not seated within the 120 s of slack. That is [R1440](bugs/r1440-an-overload-outlasts-a-short-slack.md), at a period of 8 minutes. Honest leaders were deposed too, while blocks waited for the slow replica.
+
+## What stands in the way
+- **A host at half speed cannot execute 120,000 a second.** The executor takes 30 to 45% of a whole core, and most while a checkpoint is written, which is half of the time. One replica's took 70 to 80% on a host that withheld nothing: `malloc` and the kept calls led its profile.
+- **A checkpoint writes every account,** though about a twentieth have changed. That takes 70% of a core, bounds a successor's replay, and is sent to the vault and to each successor.
+- **Looking up history has no capacity to spare** once a backlog makes every look-up an old one.
