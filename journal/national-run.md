@@ -22,7 +22,7 @@ A machine has at most 8 cores, and its traffic goes through a tunnel with one th
 
 The scripts were first run on one machine, with a network namespace for each (`tests/cluster/test_separate_machines.py`).
 The plan was to make short runs first, release the machines while what they found was mended, and then run the 20 minutes. No mending was ready in time, and the machines were kept throughout, for over two hours, much of it idle.
-The results are in [Performance](../docs/performance.md#on-separate-machines).
+In the 20 minutes p50 was 1.5 s, p99 319 s and the longest wait 647 s, and 1.5% were unanswered. All 131 million entries were audited, and every answer was checked. An honest seat's replicas and doors took 4.3 to 4.9 cores.
 
 ## The short runs
 All are of f2eb8bd3, at 120,000 a second, with two doors a seat. Ranges are over the eight load machines.

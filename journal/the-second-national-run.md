@@ -113,7 +113,31 @@ Every vault used two cores for its store. We take those payments for ones that h
 
 **6. A lease ended.** A rebuild took 95 s at the median, and one honest successor was not seated within the 120 s of slack. That is [R1440](bugs/r1440-an-overload-outlasts-a-short-slack.md), at a period of 8 minutes. Honest leaders were deposed too, while blocks waited for the slow replica.
 
+## Twenty minutes on nine seats, with those three changes
+Three seats stood at each of three sites, 10, 20 and 30 ms apart, on 91 machines. The attacks were the same, and every seat was rebuilt at least twice. The hosts withheld 14% of the running replicas' cores, against 10% in the run before.
+**All 144 million requests were answered, and the backlog cleared. But p50 was 3.1 s, p99 68 s, p99.9 159 s and the longest wait 240 s.**
+
+| Attack | From second | The median second's p50; p99, in ms | The worst second's p99 |
+|---|---|---|---|
+| `slow-leader` | 0 | 168; 312 | 2,818 |
+| `silent` | 180 | 4,751; 15,008 | 31,719 |
+| `flood-carefully` | 420 | 2,900; 6,029 | 19,530 |
+| `flood-steadily` | 660 | 692; 2,068 | 22,806 |
+| `equivocate` | 780 | 6,439; 23,855 | 43,516 |
+| `slow-lanes` | 900 | 7,012; 15,303 | 66,847 |
+| `withhold-batches` | 1,000 | 11,993; 74,973 | 111,673 |
+| `slow-door` | 1,100 | 2,003; 5,865 | 108,003 |
+
+A row also carries the backlog of the one before, so it says little about its own attack. Two things changed at once, the seats and the code, so neither's gain is known.
+
+- **One spare was not enough.** From second 230 two honest replicas were slow together: one's host withheld half of its cores, and the other's executor took 70 to 80% of a core.
+- **Honest leases ended eight times.** A rebuild took 99 s at the median, and the slack is 120. A replica whose lease ends is restarted on its own disk, and the one that we timed took 36 s to read it. That uses up the spare, so the next slow host holds everybody, and the next successor is later still.
+  Payments stopped for 27 s and for 11 s, and six times for 4 or 5. We did not match each stop with its cause.
+- 165 views were begun, against 107 on seven seats.
+- An honest seat's replica and doors took about 3 cores, and 3.4 on seven seats, without a successor and the tunnels.
+
 ## What stands in the way
+- **A rebuild at this rate nearly fills the slack.** A successor spends 20 to 25 s on fetching, and then replays only about twice as fast as the cluster runs, since it must write every checkpoint on its way. It should be able to skip those that no voter will ask for.
 - **A host at half speed cannot execute 120,000 a second.** The executor takes 30 to 45% of a whole core, and most while a checkpoint is written, which is half of the time. One replica's took 70 to 80% on a host that withheld nothing: `malloc` and the kept calls led its profile.
 - **A checkpoint writes every account,** though about a twentieth have changed. That takes 70% of a core, bounds a successor's replay, and is sent to the vault and to each successor.
 - **Looking up history has no capacity to spare** once a backlog makes every look-up an old one.
