@@ -156,7 +156,8 @@ def test_the_openapi_file_has_every_route_and_examples_that_work(cluster, new_ga
     for member in (0, 1):
         list_member(cluster, member)
     for path, item in OPENAPI["paths"].items():
-        if "post" in item:
+        # That one takes a file, which test_nacha.py sends.
+        if "post" in item and path != "/v1/nacha":
             example = item["post"]["requestBody"]["content"]["application/json"]["example"]
             assert gateway.post(path.format(position=paid, account=0), path, example).code == 200
 
