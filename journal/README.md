@@ -52,6 +52,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [A simulated attacker who moves between seats](the-moving-attacker.md)
 - [The second national run](the-second-national-run.md)
 - [Where the time goes at full size](time-at-full-size.md)
+- [Trying files, officers and moves as a user](trying-files-officers-and-moves.md)
 - [Trying to break the witnesses](trying-to-break-the-witnesses.md)
 - [Two tiers of tests, and where their time goes](two-tiers-of-tests.md)
 - [What one seat, one key or a stranger can still do](what-one-attacker-can-still-do.md)

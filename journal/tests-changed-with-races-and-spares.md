@@ -14,6 +14,8 @@ Eight changes were merged within an hour, each tested on its own base. Somebody 
 | The simulator's check of a destroyed host, which is new | No file | No process, leased disk or disk set aside | Excuse other files only beside a thief |
 | Three scenarios of [S1540](bugs/s1540-false-roll-calls-win-the-lead.md) | A lone restarted seat votes again unaided; one looked for `seats_awaited` | It is rebuilt; no look for that alarm | Look for the alarm again |
 
+All but the last have since been restored. `TwoFreeRiders*` now counts four copies, where the last release made two. In the last row the product no longer raises that alarm for a lone caller.
+
 ## What only the merged tests found
 - A listing made each read's result larger, so 1,024 declined reads passed the codec's bound, and a door took every replica for a liar. Any gateway could have done that.
 - Refusing old links [hung up on clients of the documented wire protocol](bugs/g940-a-reboot-in-a-rolling-upgrade.md).
