@@ -136,6 +136,10 @@ A row also carries the backlog of the one before, so it says little about its ow
 - 165 views were begun, against 107 on seven seats.
 - An honest seat's replica and doors took about 3 cores, and 3.4 on seven seats, without a successor and the tunnels.
 
+## What was checked
+**Neither long run lost a payment or gave a wrong answer.** The checker replayed both journals, of 134.7 and 132.5 million entries, and found all 290 million answers true.
+The audit had replayed each journal without a complaint. But it gave no verdict: we stopped it while it read the live balances, of which it gets under 1 MB a second between sites.
+
 ## What stands in the way
 - **A rebuild at this rate nearly fills the slack.** A successor spends 20 to 25 s on fetching, and then replays only about twice as fast as the cluster runs, since it must write every checkpoint on its way. It should be able to skip those that no voter will ask for.
 - **A host at half speed cannot execute 120,000 a second.** The executor takes 30 to 45% of a whole core, and most while a checkpoint is written, which is half of the time. One replica's took 70 to 80% on a host that withheld nothing: `malloc` and the kept calls led its profile.

@@ -9,5 +9,6 @@
 **Fix.** What the kernel holds for a link to a vault now counts towards the limit of the thread that carries it: 64 MiB in a vault, and 192 MiB in a replica. The seat that holds the most loses a link.
 
 **Tests.** `Meshes.WhatTheKernelHoldsForVaultsLinksCountsTowardsTheLimit`. Mutant `vault-links-kernel-uncounted`.
+Once a seat could have only four such links, that limit dropped the test's thirteenth, and the mutant survived. The test now fills twelve.
 
 **Cost.** Four system calls a second for each such link. An attacker can still reach those limits, in every vault at once.

@@ -547,14 +547,14 @@ TEST_F(Meshes, ADoorMaySendNothingLongerThanABatch) {
   EXPECT_EQ(replica->pieces.size(), 1U);
 }
 
-// C32. Each link is sent so little that the kernel takes it all.
+// C32. Three seats' twelve links are sent just over the limit of 64 MiB, and the kernel takes part of that.
 TEST_F(Meshes, WhatTheKernelHoldsForVaultsLinksCountsTowardsTheLimit) {
   const auto vault = start(identity(0, listed_port, Role::vault));
   std::deque<Connection> links;
   const auto keep_alive = [&] {
     for (Connection& link : links) link.send({});
   };
-  for (u16 number = 0; number < 120 && vault->peers.size() == number; ++number) {
+  for (u16 number = 0; number < 12; ++number) {
     const Identity faulty = identity(1 + number % 3, listed_port + 1 + number, Role::vault);
     Session session = knock(faulty.key, faulty.lease).value();
     limit_kernel_buffers(session.socket, 4 * kib);
@@ -562,11 +562,12 @@ TEST_F(Meshes, WhatTheKernelHoldsForVaultsLinksCountsTowardsTheLimit) {
         .emplace_back(loop, std::move(session), FrameLimits{1 * mib, 1 * mib}, FrameHandlers{[](ByteView) {}})
         .set_reading(false);
     ASSERT_TRUE(run_until(loop, [&] { return vault->ups == links.size(); }));
-    for (const auto& [peer, lease] : vault->peers) {
-      if (lease.terms.key == faulty.key.public_key())
-        vault->mesh->send({&peer, 1}, RecoveryMessage{Piece{.bytes = Bytes(900 * kib)}});
-    }
     keep_alive();
+  }
+  ASSERT_EQ(vault->peers.size(), links.size());
+  for (const auto& [peer, lease] : vault->peers) {
+    for (int count = 0; count < 6; ++count)
+      vault->mesh->send({&peer, 1}, RecoveryMessage{Piece{.bytes = Bytes(950 * kib)}});
   }
   const Time give_up = loop.now() + 15s;  // before the kernel ends a link whose other end reads nothing
   EXPECT_TRUE(run_until(loop, [&] {
