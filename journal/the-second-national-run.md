@@ -136,6 +136,19 @@ A row also carries the backlog of the one before, so it says little about its ow
 - 165 views were begun, against 107 on seven seats.
 - An honest seat's replica and doors took about 3 cores, and 3.4 on seven seats, without a successor and the tunnels.
 
+## At peak, on one machine, beside the last release
+7164d066 and 161e15fe ran in turn on a quiet machine of 32 cores, three times each, with one compilation. The second was at ledger version 3. Every answer was checked.
+
+    bench/across_sites.py --cores 32 --rate 30000 --gateways 6000 --rebuild-period 60s --segment-bits 16 --at 5 --seconds 25 --trigger attack:KIND
+
+| Two of seven seats, ms | p50 before; now | p99 before | p99 now | The longest before; now |
+|---|---|---|---|---|
+| `silent` | 105; 109 | 178, 190, 299 | **291, 295, 299** | 1,019; 960 |
+| `flood-carefully` | 130; 103 | 532, 631, 770 | 287, 356, 401 | 2,606; 1,006 |
+
+**Beside silent seats it is worse.** In so short a run the attack's first seconds set p99, and from second 10 on the two are alike: 134 to 189 before, and 127 to 181 now.
+The likely causes are [the wait at a door that has just fallen silent](bugs/s1971-a-busy-door-overstates-its-wait.md), and two changes of leader in place of one. They were not told apart.
+
 ## What was checked
 **Neither long run lost a payment or gave a wrong answer.** The checker replayed both journals, of 134.7 and 132.5 million entries, and found all 290 million answers true.
 The audit had replayed each journal without a complaint. But it gave no verdict: we stopped it while it read the live balances, of which it gets under 1 MB a second between sites.
