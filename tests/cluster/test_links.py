@@ -43,6 +43,9 @@ def test_the_pages_that_code_and_messages_name_exist():
     named = {(file, name) for file in source_files()
              for name in re.findall(rb"\b(?:docs|journal)/[\w/-]+\.md", file.read_bytes())}
     assert named
+    # A patch may name a page that it adds itself.
+    named = {(file, name) for file, name in named
+             if file.suffix != ".patch" or b"--- /dev/null\n+++ b/" + name + b"\n" not in file.read_bytes()}
     assert [f"{file}: {name}" for file, name in named if not (ROOT / name.decode()).exists()] == []
 
 
