@@ -54,6 +54,7 @@ def test_segments_that_were_given_up_mislead_neither_audit_nor_recover(new_clust
     shutil.rmtree(checkpoints)
     earlier.rename(checkpoints)
     lose_every_replica(cluster)
+    assert cluster.json("recover", "--trust-seat", 0, "--examine")["stores_end"]["position"] == 70
     assert cluster.json("recover", "--trust-seat", 0, "--keep-stores")["stores_end"]["position"] == 70
     given_up = {file.name for file in stores.files_in(stores.store_of(cluster, 1))}
 

@@ -11,6 +11,7 @@ from harness import KEELHOLD, PATIENCE_S, stores, wait_until
 from harness.programs import ROOT
 from harness.s3 import move_to_buckets
 from harness.stores import store_of
+from harness.trace import BATCH_ROWS
 
 TEST_A_BACKUP, EXAMINE, RESTORE = re.findall(r"(?s)```sh\n(.*?)```", (ROOT / "docs/operator/backup.md").read_text())
 
@@ -74,8 +75,8 @@ def test_the_guide_restores_a_cluster_from_its_stores(new_cluster, segment_bits)
     examined = cluster.json("recover", "--trust-seat", seat, "--examine")
     end = examined["stores_end"]
     assert examined["stores_ahead"] == [] and end["checkpoint"] >= max(stored_heights(cluster, seat))
-    assert all(end["position"] >= len(list(store_of(cluster, any_seat).glob("segment/*/*/*/*"))) << segment_bits
-               for any_seat in range(4))
+    sealed = max(len(list(store_of(cluster, any_seat).glob("segment/*/*/*/*"))) for any_seat in range(4)) << segment_bits
+    assert sealed - end["position"] < BATCH_ROWS, "more is given up than a batch that the last segment cuts in two"
     said = follow(cluster, (EXAMINE + RESTORE).replace("--trust-seat 0", f"--trust-seat {seat}"))
     assert said.count(f"from position {end['position']} on is LOST") == 2 and "The audit is clean" in said
     assert_restored(cluster, journal, end["position"])

@@ -4,6 +4,8 @@ from collections import Counter
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
+BATCH_ROWS = 8
+
 
 @dataclass(frozen=True)
 class Shape:
@@ -47,7 +49,7 @@ def mixed_rows(shape, rate, random):
     while True:
         at_us += 1 + int(random.expovariate(rate) * 1e6)
         gateway = random.randrange(shape.gateways)
-        for _ in range(8 if random.random() < 0.01 else 1):
+        for _ in range(BATCH_ROWS if random.random() < 0.01 else 1):
             row = Row(at_us, gateway, *_request(shape, gateway, sent[gateway], random))
             sent[gateway] += row.op == "transfer"
             yield row
