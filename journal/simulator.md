@@ -49,7 +49,7 @@ themselves: quorums on the wire, locks in view changes, copies on disks. That is
 
 ## Finding stalls and stopped rebuilds
 Reviews, and not the simulator, found the stalls and the stopped rebuilds in this table. Its attacker only changed honest messages, and every fault ended with the storm. It now has
-[sieges and outages](../docs/internals/testing.md#sieges) that find each with the fix taken out. The seed is the first that failed among those with the right kind of fault, at the commit that added this table.
+[sieges and outages](../tests/sim/README.md#sieges) that find each with the fix taken out. The seed is the first that failed among those with the right kind of fault, at the commit that added this table.
 
 | Bug | Mutant | Seed |
 |---|---|---|
