@@ -755,7 +755,9 @@ paths:
     get:
       operationId: rights
       summary: Read what this gateway's key and your token may do
-      description: A request beyond either gets a 403 `no-right`, and leaves its Idempotency-Key unused.
+      description: >-
+        A request beyond either gets a 403 `no-right`, and leaves its Idempotency-Key unused. One that the gateway had signed
+        before it learned that its key lacks the right gets a 202, since it can still execute if the key gets the right.
       responses:
         "200":
           description: It is no older than the request.

@@ -150,13 +150,9 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key, bool is_boo
 
   if (order_) payments.reconcile(*order_, operation_, answer);
   const bool is_verdict = is_final(answer.status) && answer.status != PayStatus::other_form;
-  // A key that this run drew and the ledger turned away has never been used.
-  const bool is_unused = !known_key && answer.status == PayStatus::no_right;
-  if ((is_verdict && (!given_key || is_noted)) || is_unused) forget_once_told();
-  if (answer.status == PayStatus::no_right && (given_key || is_unused)) {
-    describe(key, "no_right");
-    return failure("this run did nothing: {}", reason_for(answer.status));
-  }
+  if (is_verdict && (!given_key || is_noted)) forget_once_told();
+  // The call has been signed, so a door can still have it executed once the key has the right.
+  if (answer.status == PayStatus::no_right) return report_unknown(key, reason_for(answer.status));
   if (known_key && !given_key) return refuse_to_repeat(key, answer);
   const bool cancels = std::holds_alternative<CancelKey>(operation_);
   if (answer.status == (cancels ? PayStatus::discarded : PayStatus::decided)) return report(answer.result);

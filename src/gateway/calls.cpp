@@ -117,6 +117,11 @@ HttpResponse response_to(const PendingCall& call, const PayAnswer& answer) {
     case PayStatus::not_admitted:
       return ask_to_retry(problems::unavailable, "The cluster does not admit this gateway's key");
     case PayStatus::no_right:
+      return tell_unknown(call,
+                          fmt::format("this gateway's key lacks the right `{}`, and the request can still "
+                                      "execute if it gets that",
+                                      right_needed_for(call.request.operations.front())));
+    case PayStatus::not_signed:
       return refuse_for_rights(call);
     case PayStatus::wrong_book:
       return backend.failed(ReadError::wrong_book);

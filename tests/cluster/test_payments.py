@@ -116,23 +116,27 @@ def test_rights_of_keys_and_tokens(bank, new_gateway):
     assert gateway.get("/v1/rights").body == {"gateway": 8, "rights": ["read", "pay"], "max_paid": "100", "paid_in_window": "60",
                                               "token": {"name": "payer", "rights": ["pay"]}}
     gateway.token = tokens["owner"]
+    # The gateway has signed the first before it knows better, so a door could still have that executed.
+    assert gateway.post("/v1/accounts", "signed", {}).code == 202
     assert "`accounts`" in gateway.post("/v1/accounts", "c", {}).body["detail"]
     assert said(gateway.pay("c", 0, 1, 40)) == "settled"
     admission, *calls = gateway.get("/v1/events").body["events"]
     assert (admission["rights"], [call["signer"] for call in calls]) == (["read", "pay"], [8, 8, 8])
 
-    # The first call after a change of rights gets its answer.
+    # The first call under a new right gets its answer.
     assert admit("--rights", "read,pay,accounts")["outcome"] == "ok"
     assert said(gateway.post("/v1/accounts", "d", {})) == "done"
     assert admit("--rights", "read")["outcome"] == "ok"
+    assert gateway.pay("e", 0, 1, 1).code == 202
     assert said(gateway.pay("e", 0, 1, 1)) == "no-right"
+    assert said(gateway.pay("c", 0, 1, 40)) == "settled"
 
     narrowed, unchanged = admit("--rights", "read"), admit()
     assert narrowed["outcome"] == unchanged["outcome"] == "ok"
     assert "warning" not in narrowed and "no net debit cap" in unchanged["warning"]
     as_teller = "--gateway", 8, "--key", bank.home / "teller"
-    for _ in range(2):
-        assert "lacks the right `pay`" in bank.json("transfer", 0, 1, 1, *as_teller, check=False)["error"]
+    first, again = (bank.json("transfer", 0, 1, 1, *as_teller, check=False) for _ in range(2))
+    assert "lacks the right `pay`" in first["error"] and first["outcome"] == "unknown" and again == first
     assert bank.json("balance", 0, *as_teller)["balance"] == 9900
     wait_until("a gateway that only reads is well", lambda: gateway.get("/v1/health").code == 200)
 

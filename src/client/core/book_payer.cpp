@@ -320,6 +320,14 @@ void BookPayer::on_looked_up(const Key& key, const KeyLookUp& look_up) {
     needs_probe_ = true;
     return blocked_.push_back(key);
   }
+  if (lacks_right(*key)) {
+    if (key->needs_rights == 0) {
+      key->needs_rights = last_sent_ + 1;
+      needs_probe_ = true;
+    }
+    if (last_read_ < key->needs_rights) return blocked_.push_back(key);
+    return refuse(key, key->is_unaccounted ? PayStatus::no_right : PayStatus::not_signed);
+  }
   key->read_to = look_up.read_to;
   to_send_.push_back(key);
 }
@@ -328,6 +336,13 @@ bool BookPayer::may_be_old(const PendingKey& key) const {
   if (options_.checks_old_keys || options_.has_only_new_keys || book_->format1.last_payment == 0)
     return false;
   return key.not_before <= book_->format1_ended && clock() - key_retention < book_->format1_ended;
+}
+
+// A door can keep a signed call until the key has the right. So only one that was never signed is refused for
+// good.
+bool BookPayer::lacks_right(const PendingKey& key) const {
+  const auto is_allowed = [this](const CallOperation& operation) { return allows(*rights_, operation); };
+  return rights_ && !std::ranges::all_of(key.attempts.front().operations, is_allowed);
 }
 
 // Of format 3.
@@ -353,7 +368,7 @@ void BookPayer::send_commands() {
     const KeyCache& cache = cached_->cache;
     CommandBody body;
     std::vector<SentCall> sent;
-    std::size_t operations = 1;  // for a read of the book
+    std::size_t operations = rights_ ? 2 : 1;  // for the reads
     std::size_t bytes = 0;
     for (; !to_send_.empty(); to_send_.pop_front()) {
       const Key& key = to_send_.front();
@@ -379,6 +394,7 @@ void BookPayer::send_commands() {
 // execute, their ids tell enough.
 void BookPayer::send(CommandBody body, std::vector<SentCall> sent) {
   if (std::exchange(needs_probe_, false) || sent.empty()) body.reads = {ReadBook{options_.book}};
+  if (rights_ && !body.reads.empty()) body.reads.emplace_back(ReadRights{});
   is_probing_ = is_probing_ || sent.empty();
   struct SentCommand : CommandBody {
     std::vector<SentCall> sent;
@@ -402,6 +418,9 @@ void BookPayer::send(CommandBody body, std::vector<SentCall> sent) {
           return;
         }
         last_answered_ = std::max(last_answered_, number);
+        const auto* signer =
+            result.reads.empty() ? nullptr : std::get_if<RightsReading>(&result.reads.back());
+        if (signer != nullptr && number > last_read_) rights_ = signer->key.rights;
         if (!kept->reads.empty()) last_read_ = std::max(last_read_, number);
         learn(result, header);
         next_probe_ = runtime_.now() + jittered(runtime_, refusal_ ? refused_probe_interval : probe_interval);
@@ -459,7 +478,10 @@ void BookPayer::on_call_result(const SentCall& sent, Call call, const CallResult
     key->reads_book = true;
     return look_up(key);
   }
-  if (result.disposition == Disposition::not_admitted) return refuse(key, PayStatus::no_right);
+  if (result.disposition == Disposition::not_admitted) {
+    if (!rights_) rights_ = Rights{.pay = false, .answer = false, .accounts = false};  // until they are read
+    return refuse(key, PayStatus::no_right);
+  }
   if (result.disposition != Disposition::behind) return refuse(key, PayStatus::unknown);
   // That does not say that nothing happened: this may be a copy of a command that paid.
   if (book_->last_id <= call.read_to) return refuse(key, PayStatus::unknown);

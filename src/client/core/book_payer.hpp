@@ -38,7 +38,8 @@ enum class PayStatus : u8 {
   busy,          // too much is waiting
   dated_ahead,   // a UUIDv7 whose date is over max_key_lead ahead, by this clock or the ledger's
   not_admitted,  // this gateway is revoked, or has another signing key
-  no_right,      // its key may not make such a call, or its member is not listed
+  no_right,      // the ledger refused it for lack of a right or a listing. With those, a copy still executes
+  not_signed,    // the key lacks the right, so this request was not sent. Only after a `no_right`
   wrong_book,    // the book is unknown, closed, or another member's
   may_be_old,    // it may have been paid from an outbox: see PayerOptions::checks_old_keys
 };
@@ -153,6 +154,7 @@ class BookPayer {
     TransferId read_to = 0;
     TransferId needs_id = 0;         // the book must be read up to this before it is sent again
     u64 needs_answer = 0;            // this command's or a later one's, for the ledger's time
+    u64 needs_rights = 0;            // the same, for the signer's rights
     bool reads_book = false;         // its next command does, to learn why the last one did not execute
     std::optional<Time> cold_since;  // while it waits in `cold_`
     Time last_expiry;                // of an attempt
@@ -228,6 +230,7 @@ class BookPayer {
   void search_files();
   void on_looked_up(const Key& key, const KeyLookUp& look_up);
   bool may_be_old(const PendingKey& key) const;
+  bool lacks_right(const PendingKey& key) const;
   bool has_id(TransferId id) const;
   void fetch(const Key& key, TransferId id);
   bool try_search(PrefixSearch& search);
@@ -256,6 +259,7 @@ class BookPayer {
   u64 admissions_ = 0;
   std::optional<PayStatus> refusal_ = PayStatus::not_ready;
   std::optional<BookReading> book_;
+  std::optional<Rights> rights_;  // read with the book, once the ledger has refused a call for lack of one
   std::optional<CachedBook> cached_;
 
   std::map<KeyDigest, Key> keys_;
