@@ -47,6 +47,11 @@ RUNS = {
     "peak_seven_hostile": f"--replicas 7 --hostile persist {PEAK}",
     "peak_power_cuts": f"--doors 0 --power-cuts {PEAK}",
 }
+BANKS = {
+    "banks": "--twins 2 --hostile persist --power-cuts",
+    "lost_site_beside_a_hostile_seat": f"--replicas 8 --sites 4 --period 40 --hostile persist --faults lose_site {NARROW}",
+    "nine_seats": "--replicas 9 --period 40 --hostile persist --power-cuts --faults lose_site,crash_seat,kill,cut_seat,gateway --long 0",
+}
 DEATHS = "dead_machines,dead_machines,dead_spares"
 CHANGES = "unmount,unmount,read_only,move_away,lose_store,lose_records"
 OUTAGE = "--period 960 --seconds 420 --rate 200"
@@ -80,6 +85,11 @@ def test_no_promise_is_broken(scratch, name):
 @pytest.mark.parametrize("name", DEPLOYED)
 def test_no_promise_is_broken_on_many_machines(scratch, name):
     play(scratch, DEPLOYED[name], "deployed.py")
+
+
+@pytest.mark.parametrize("name", BANKS)
+def test_no_promise_of_version_3_is_broken(scratch, name):
+    play(scratch, BANKS[name], "banks.py")
 
 
 def test_the_judges_pass_a_true_run_and_name_each_lie_planted_in_it(scratch):

@@ -21,6 +21,7 @@ DIR keeps the logs, faults.log and result.json. The exit status is 1 if any prom
     faults.py --out r10 --twins 2 --faults gateway,empty_gateway,kill,cut_seat      # each retry goes to either of two gateways
     faults.py --out r11 --rate 3000 --period 960 --power-cuts --faults reused_logs --long 0
     faults.py --out r12 --routed 1 --twins 2                 # under version 3, with offers, envelopes and keys' limits
+    faults.py --out r13 --replicas 8 --sites 4 --hostile persist --faults lose_site --hold 12 --long 0     # needs `make spare-seats`
 
 tests/cluster/test_faults.py has the runs of `make soak`, and docs/promises.md the promises.
 """
@@ -91,7 +92,7 @@ def arguments(p):
     p.add_argument("--seed", default="1")
     for name, value in dict(replicas=4, doors=1, period=20, accounts=2000, gateways=200, institutions=40, rate=500,
                             seconds=300, calm=70, http=3, members=3, patience=150, linger=0, largest_batch=1000,
-                            careless=1, clearing=1, routed=0, payroll=40, hold=0, longest_wait=10, twins=1, surge=0).items():
+                            careless=1, clearing=1, routed=0, payroll=40, hold=0, longest_wait=10, twins=1, surge=0, sites=3).items():
         p.add_argument("--" + name.replace("_", "-"), type=int, default=value)
     p.add_argument("--segment-bits", type=int, default=10)
     p.add_argument("--up", default="", help="more flags for `keelhold up`")
@@ -143,7 +144,7 @@ class Process(collections.namedtuple("Process", "pid start")):
 
     def role(self):
         return {"keelhold-replic": "replica", "keelhold-vault": "vault", "keelhold-door": "door",
-                "keelhold": "daemon"}.get(read(f"/proc/{self.pid}/comm").strip())
+                "keelhold": "daemon", "keelhold-gatewa": "daemon"}.get(read(f"/proc/{self.pid}/comm").strip())
 
     def age(self):
         return time.clock_gettime(time.CLOCK_BOOTTIME) - self.start / TICKS
@@ -406,10 +407,14 @@ class Retrier(Member):
 
 
 class Run:
+    House = ClearingHouse
+
     def __init__(self):
         self.out, self.dir = args.out.resolve(), args.out.resolve() / "cluster"
         self.chance = random.Random(args.seed)
-        self.f, self.seats = (args.replicas - 1) // 3, range(args.replicas)
+        self.seats = range(args.replicas)
+        self.f = max(f for f in self.seats if 3 * f < args.replicas and (args.replicas - 3 * f) % 2)  # as `up` chooses it
+        self.borne = (args.replicas - self.f - 1) // 2  # f+k: how many seats may be down or hostile
         self.lease = args.period + min(max(args.period / 4, 15), 1200 - args.period)
         self.broken, self.counts, self.exits, self.peaks = [], collections.Counter(), [], {}
         self.units, self.members, self.hostile, self.ever_hostile, self.suspects, self.outages = [], [], [], [], [], []
@@ -497,7 +502,7 @@ class Run:
         if not self.wait_until_whole():
             return False
         if args.clearing:
-            self.house = ClearingHouse(self, args.seed, args.institutions, self.serve_new_member, bool(args.routed))
+            self.house = self.House(self, args.seed, args.institutions, self.serve_new_member, bool(args.routed))
         self.zero = int(time.time()) + 20  # time for bench to connect
         load = ["--rate", args.rate, "--seconds", args.seconds, "--gateways", args.gateways]
         load += ["--surge-rate", args.surge, "--surge-from", SURGE_S.start, "--surge-seconds", len(SURGE_S)] * bool(args.surge)
@@ -717,13 +722,20 @@ class Run:
 
     def expect_silence(self, seats):
         """Nothing new may be answered from now until the round's faults are undone."""
-        if len(seats) > self.f:
+        if len(seats) > self.borne:
             began = self.now_us()
             self.undo.callback(lambda: self.silences.append((began, self.now_us())))
 
     def crash_seat(self, seats):
         self.take_down(self.hosts(seats))
         self.expect_silence(seats)
+
+    def site(self):
+        """Seat s is at site s % --sites. One without a hostile seat is lost, and the same one all through a round."""
+        sites = [seats for first in range(args.sites) if not set(seats := list(self.seats[first::args.sites])) & set(self.hostile)]
+        return sites[self.counts["rounds"] % len(sites)]
+
+    lose_site = crash_seat
 
     def filter(self, *rules):
         name = f"t{self.chance.getrandbits(40):x}"
@@ -920,12 +932,12 @@ class Run:
 
     def swap(self, _):
         """More than f seats come back without their logs, and later get the real disks back, as the runbook says under votes_lost."""
-        seats = self.chance.sample(self.seats, self.chance.randint(self.f + 1, args.replicas))
+        seats = self.chance.sample(self.seats, self.chance.randint(self.borne + 1, args.replicas))
         with self.briefly():
             self.take_down(self.hosts(self.seats))
             # A seat in the middle of a rebuild is spared: its warden may wipe either bay and use it again.
             disks = [found[0] for seat in seats if len(found := self.replica_disks([seat])) == 1]
-            disks = disks if len(disks) > self.f else []
+            disks = disks if len(disks) > self.borne else []
             self.save(disks, "real")
             for log in [log for disk in disks for log in disk.glob("log-*")]:
                 log.unlink()
@@ -967,7 +979,7 @@ class Run:
 
     def confirm_disks_if_due(self):
         """A hostile seat that ignores the roll call is as good as missing. That excuses a wait only if at most f honest seats kept their marks."""
-        if args.hostile in ("persist", "roam") and len(self.restarted - set(self.hostile)) > self.f:
+        if args.hostile in ("persist", "roam") and len(self.restarted - set(self.hostile)) > self.borne:
             self.confirm_disks(self.raising("seats_awaited") - set(self.hostile))
 
     def raising(self, name):
@@ -1035,7 +1047,7 @@ class Run:
     def reused_logs(self, _):
         """Everything loses power while a quorum of seats write their logs over dropped files. Needs a long --period."""
         dropped, seats, deadline = set(), set(), time.monotonic() + args.patience
-        while len(seats) <= 2 * self.f and time.monotonic() < deadline and time.time() < self.zero + args.seconds - args.calm:
+        while len(seats) <= self.f + self.borne and time.monotonic() < deadline and time.time() < self.zero + args.seconds - args.calm:
             time.sleep(0.2)
             seats = set()
             for disk in self.replica_disks(self.seats):
@@ -1187,8 +1199,8 @@ class Run:
                 fault = self.draw("fault", cards)
                 if fault in LOSSES and (spoiled or not self.is_whole) or fault in LOSSES[1:] and i:
                     continue
-                seats = self.suspects if narrow or fault in ON_SUSPECTS else c.choice(
-                    [order[:1], order[:self.f + 1], order[:self.f + 1], c.sample(order, self.f + 1), c.sample(order, 1), order])
+                seats = self.site() if fault == "lose_site" else self.suspects if narrow or fault in ON_SUSPECTS else c.choice(
+                    [order[:1], order[:self.borne + 1], order[:self.borne + 1], c.sample(order, self.borne + 1), c.sample(order, 1), order])
                 if fault in LOSSES[1:]:
                     pass
                 elif i == 0 and c.random() < 0.6 or c.random() < 0.15:
@@ -1213,9 +1225,9 @@ class Run:
             time.sleep(span + c.uniform(-12, 8) if outlasts else max(args.hold, c.choice([0, 0.3, 1, 2, 3.5, 6, 11])))
         self.unwell |= hit
         # Hostile doors add up from round to round, and a roaming attacker's seat is not known.
-        if len(self.unwell) + (args.hostile == "roam") > self.f or args.hostile == "doors":
+        if len(self.unwell) + (args.hostile == "roam") > self.borne or args.hostile == "doors":
             self.excuses.append([began, float("inf")])
-        self.outages.append((began, self.now_us(), len(hit) > self.f or not self.was_whole or args.hostile == "roam"))
+        self.outages.append((began, self.now_us(), len(hit) > self.borne or not self.was_whole or args.hostile == "roam"))
         self.counts["rounds"] += 1
         self.say("healed; seats hit:", sorted(hit))
         self.is_whole = self.was_whole = spoiled or c.random() < 0.6
