@@ -29,6 +29,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Making builds and checks cheap](build-speed.md)
 - [Are the changed tests as strict as before?](changed-tests-since-format-2.md)
 - [Checking 0.3.2 under faults](checking-0-3-2.md)
+- [Checking 0.4.0 under faults](checking-0-4-0.md)
 - [Checking records from outside](checking-records.md)
 - [Fuzzers, sanitizers and a model that fit in every test run](deeper-checks.md)
 - [Were any fault tests made milder?](fault-tests-made-milder.md)

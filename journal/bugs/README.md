@@ -325,6 +325,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W1308: The OpenAPI file and the TypeScript package mislead](w1308-the-clients-files-mislead.md)
 - [W1310: A return's claim is taken on trust](w1310-a-returns-claim-is-taken-on-trust.md)
 - [W1584: The Python client swallows a signal handler's `TimeoutError`](w1584-the-python-client-swallows-a-handlers-timeout.md)
+- [W2020: A call that was refused for its key's rights pays later](w2020-a-call-refused-for-its-rights-pays-later.md)
 
 ## Commands and pay-file
 - [G132: Files that were saved on Windows, or mailed, are refused with misleading words](g132-saved-and-mailed-files-are-refused.md)
