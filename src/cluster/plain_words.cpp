@@ -421,7 +421,8 @@ Lines describe(const Descent& descent, const Thresholds& thresholds) {
   if (const u64 rest = journal_size - proved_size; rest > 0) {
     add(lines, "  NOT proved: the last {}. {}", rest,
         trusted ? "They rest on the word of that seat, which could have forged them."
-                : "They were in flight. Their senders did send them, but may have been told otherwise.");
+                : "Those that this recovery did not add were in flight. Their senders did send them, but may "
+                  "have been told otherwise.");
   }
   // To trust one seat is to overrule any other that is ahead of it.
   const std::vector<Seat> intact = trusted ? std::vector<Seat>{} : intact_logs(survivors, flaws);
@@ -440,7 +441,7 @@ Lines describe(const Descent& descent, const Thresholds& thresholds) {
   if (journal_size > proved_size)
     add(lines,
         "  The recovery and void_ids entries at the end are its own, so that no lost position, account "
-        "number or id is given out again.");
+        "number or id is given out again. So is any delegation that the disks lacked.");
   if (!renumbering.is_empty())
     add(lines, "  The numbers of lost settlement windows ARE given out again. Before you pay or settle another, compare its nets with what was already paid.");
   if (intact.size() >= thresholds.blocking_set()) {

@@ -136,11 +136,13 @@ std::vector<Seat> survivors_of(const Remains& remains) {
 }
 
 // Every survivor that is not shown to be a witness has a flaw, so whatever is unknown lowers the claim.
-std::vector<LogFlaw> flaws_of(const Cluster& cluster, const Remains& remains, const Trail& trail) {
+// `are_old`: the logs lack something that was in force, so none of them was in use to the end.
+std::vector<LogFlaw> flaws_of(const Cluster& cluster, const Remains& remains, const Trail& trail,
+                              bool are_old) {
   std::set<LogFlaw> flaws = trail.flaws;
   for (const Seat seat : trail.unfollowed) flaws.insert({seat, LogFlaw::Kind::unfollowed});
   for (const Seat seat : remains.survivors) {
-    if (!trail.witnesses.contains(seat) && !trail.unfollowed.contains(seat))
+    if ((are_old || !trail.witnesses.contains(seat)) && !trail.unfollowed.contains(seat))
       flaws.insert({seat, LogFlaw::Kind::unseated});
   }
   // With fewer intact logs, the findings already say that those must have been in use to the end.
@@ -207,6 +209,7 @@ class Salvager {
     auto ledger = std::move(reenactment_).finish();
     KEELHOLD_TRY(ledger);
     KEELHOLD_TRY(check_runnable(*ledger));
+    const bool are_logs_old = ledger->state().delegation().number < orders_.restated.number;
     // A block without entries moves the time too, and no entry may be dated before a time that a block has
     // shown.
     if (trail_.state && trail_.state->ledger().era() == ledger->era())
@@ -228,7 +231,7 @@ class Salvager {
                     .survivors = survivors_of(remains_),
                     .trusted = was_disputed || used_trust_ ? orders_.trusted : std::nullopt,
                     .accepted = {accepted.begin(), accepted.end()},
-                    .flaws = flaws_of(cluster_, remains_, trail_)};
+                    .flaws = flaws_of(cluster_, remains_, trail_, are_logs_old)};
     // Callers may have been told numbers that the journal lacks.
     const bool is_complete =
         !descent.trusted && witnessed_logs(descent.survivors, descent.flaws).size() >= cluster_.quorum();

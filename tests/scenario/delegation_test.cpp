@@ -1,5 +1,6 @@
 // Officers are dismissed, and the cluster is then lost.
 
+#include "cluster/plain_words.hpp"
 #include "consensus/cut.hpp"
 #include "disaster/trail.hpp"
 #include "fakes/delegations.hpp"
@@ -10,7 +11,9 @@ namespace {
 
 using fakes::delegation;
 using fakes::officer_key;
+using testing::Contains;
 using testing::IsEmpty;
+using testing::Not;
 using testing::SizeIs;
 
 class Dismissals : public Salvages {
@@ -72,6 +75,25 @@ TEST_F(Dismissals, ThatNoDiskShowsAreRestatedBeforeAnyStraggler) {
   EXPECT_THAT(salvaged.left_out.stops, SizeIs(1));
   EXPECT_THAT(salvaged.left_out.orders, SizeIs(1));
   EXPECT_THAT(restate(delegation(1, officer_key(9))).error().message, HasSubstr("higher number"));
+}
+
+TEST_F(Dismissals, ThatNoDiskShowsProveTheDisksOld) {
+  begin_under_first_delegation();
+  lose_cluster();
+  const auto findings_with = [&](const Delegation& latest) {
+    const SalvageOrders orders{.disks = disks_and_witnesses_of({0, 1, 2, 3}),
+                               .opening_keys = stage().keys.gateway_keys(),
+                               .restated = latest};
+    const auto discard = [](const SealedSegment& /*segment*/) { return Expected<>{}; };
+    return salvage(stage().cluster(), orders, discard).value().descent;
+  };
+  const Descent current = findings_with(delegation(1));
+  EXPECT_THAT(describe(current, stage().cluster()), Contains(HasSubstr("Complete")));
+  EXPECT_TRUE(current.renumbering.is_empty());
+  const Descent old = findings_with(delegation(2));
+  EXPECT_THAT(describe(old, stage().cluster()), Not(Contains(HasSubstr("every saved transfer"))));
+  EXPECT_THAT(describe(old, stage().cluster()), Contains(HasSubstr("delegation that the disks lacked")));
+  EXPECT_FALSE(old.renumbering.is_empty());
 }
 
 TEST_F(Dismissals, ThatAreInNoBlockYetAreExecutedAndMadeUpOrdersAreNotListed) {
