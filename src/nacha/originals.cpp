@@ -45,6 +45,7 @@ struct Candidate {
 struct Wanted {
   std::vector<std::size_t> entries;
   std::vector<Candidate> candidates;
+  std::vector<Candidate> renumbered;  // whose payers have another routing number now
 };
 
 class Search {
@@ -53,13 +54,12 @@ class Search {
       : session_(session), file_(file), parts_(parts), horizon_(session.now() - limits::return_period) {
     for (std::size_t index = 0; index < file.entries().size(); ++index) {
       const FileEntry& entry = file.entries()[index];
-      if (entry.kind != EntryKind::returned || session.of_routing(entry.routing()) == nullptr) continue;
-      amounts_.insert(entry.amount());
+      if (entry.kind != EntryKind::returned) continue;
+      payers_[entry.amount()].insert(entry.routing());
       const Likeness likeness{entry.amount(), std::string(addenda::original_trace.in(entry.addenda())),
                               entry.routing(), std::string(detail::account.text(entry.records))};
       wanted_[likeness].entries.push_back(index);
-      const auto dated = batch_header::effective.date(entry.batch);
-      if (dated && *dated >= day_of(horizon_)) first_date_ = std::min(first_date_, *dated);
+      first_date_ = std::min(first_date_, date_of(index).value_or(never));
     }
   }
 
@@ -71,7 +71,7 @@ class Search {
       const SequenceNumber after = last - std::min(last, step);
       auto read = session_.read_feed(after, last, [&](SequenceNumber sequence, const PageEntry& event) {
         reached = std::min(reached, event.view.head.time);
-        if (amounts_.contains(event.view.head.amount) && event.view.head.time >= horizon_)
+        if (payers_.contains(event.view.head.amount) && event.view.head.time >= horizon_)
           take(sequence, event);
       });
       if (!read) return read;
@@ -91,6 +91,7 @@ class Search {
             "its envelope key, or take the line out and return that payment by its position",
             file_.entries()[wanted.entries.front()].line, unread->second);
       }
+      if (wanted.candidates.empty()) wanted.candidates = std::move(wanted.renumbered);
       std::ranges::sort(wanted.candidates, std::greater(), &Candidate::position);
       std::set<Position> taken;
       for (const std::size_t index : wanted.entries) {
@@ -109,6 +110,12 @@ class Search {
   }
 
  private:
+  // Its batch's, if a payment of that day may still be returned.
+  std::optional<Time> date_of(std::size_t index) const {
+    const auto dated = batch_header::effective.date(file_.entries()[index].batch);
+    return dated && *dated >= day_of(horizon_) ? dated : std::nullopt;
+  }
+
   std::vector<Candidate> with_marks_of(std::size_t index, std::vector<Candidate> candidates) const {
     const FileEntry& entry = file_.entries()[index];
     const Marks marks = marks_of(entry.batch, entry.records);
@@ -119,7 +126,10 @@ class Search {
   Time needed_from() const {
     Time from = first_date_;
     for (const auto& [likeness, wanted] : wanted_) {
+      const bool is_member = session_.of_routing(likeness.payer) != nullptr;
       for (const std::size_t index : wanted.entries) {
+        // Most returns to other banks have no original here, and must not each cost the whole period.
+        if (!is_member && date_of(index)) continue;
         const std::vector<Candidate> marked = with_marks_of(index, wanted.candidates);
         if (marked.empty()) return horizon_;
         from = std::min(from, day_of(std::ranges::max(marked, {}, &Candidate::time).time));
@@ -140,19 +150,27 @@ class Search {
     const auto payment = payment_of(*entry);
     if (!session_.is_incoming(*entry) || payer == nullptr || !payment) return;
     const auto parties = session_.acting().payments.open(payer->member, *payment);
-    const RoutingNumber routing = payer->listing.routing;
-    Likeness likeness{entry->amount, trace_of(*payment, routing, sequence), routing};
-    if (!parties) {
-      unreadable_.emplace(std::move(likeness), event.position);
-      return;
+    for (const RoutingNumber routing : payers_.at(event.view.head.amount)) {
+      Likeness likeness{entry->amount, trace_of(*payment, routing, sequence), routing};
+      // The ledger keeps no former routing number, but a trace number begins with that of its day.
+      const bool is_renumbered = routing != payer->listing.routing;
+      if (is_renumbered && (event.position > payer->changed_at ||
+                            !likeness.trace.starts_with(fmt::format("{:08}", bank_of(routing))))) {
+        continue;
+      }
+      if (!parties) {
+        unreadable_.emplace(std::move(likeness), event.position);
+        continue;
+      }
+      likeness.account = parties->creditor.account;
+      const auto found = wanted_.find(likeness);
+      if (found == wanted_.end()) continue;
+      const auto exported = entry_for({*payment, *parties, payer->listing, entry->time, sequence});
+      if (!exported) continue;
+      (is_renumbered ? found->second.renumbered : found->second.candidates)
+          .push_back({event.position, entry->time, entry->debit, entry->credit,
+                      marks_of(exported->batch, exported->records)});
     }
-    likeness.account = parties->creditor.account;
-    const auto found = wanted_.find(likeness);
-    if (found == wanted_.end()) return;
-    const auto exported = entry_for({*payment, *parties, payer->listing, entry->time, sequence});
-    if (!exported) return;
-    found->second.candidates.push_back({event.position, entry->time, entry->debit, entry->credit,
-                                        marks_of(exported->batch, exported->records)});
   }
 
   // One of the day that the return names, or else of the newest one's. If all of that day's have been
@@ -174,7 +192,7 @@ class Search {
   const Parts& parts_;
   Time horizon_;
   Time first_date_ = never;
-  std::set<Amount> amounts_;
+  std::map<Amount, std::set<RoutingNumber>> payers_;  // as the returns name them
   std::map<Likeness, Wanted> wanted_;
   std::map<Likeness, Position> unreadable_;  // with no account
   std::set<Position> returned_;

@@ -114,6 +114,18 @@ def test_a_return_among_equal_payments_goes_to_its_own_originator(bank):
     assert gains(bank, 4, 8, 12) == [0, -300, 0]
 
 
+def test_a_return_finds_a_payer_whose_routing_number_has_changed(bank):
+    assert counts(pay(bank, nacha([ADA]))) == {"paid": 1}
+    bank.run("pay", 8, f"{ROUTING[1]}:55", 7)
+    posted = entries_in(export(bank, 1, 1).stdout)
+    admin("set-member", "--dir", bank.dir, "--institution", 0, "--routing", ROUTING[2], "--name", "Merged", "--inbox", 0,
+          "--envelope-key", bank.json("members", "--gateway", 0)["members"][0]["envelope_key"])
+    elsewhere = ADA.returned()._replace(routing=STRANGER)
+    back = nacha([*(one.returned() for one in posted), elsewhere], bank=ROUTING[1])
+    assert counts(pay(bank, back, "--rest", bank.home / "rest.ach", debit=1)) == {"paid": 2, "rest": 1}
+    assert gains(bank, 4, 8, 1) == [0, 0, 0]
+
+
 def test_a_return_waits_for_the_envelope_key_of_its_payment(bank):
     assert counts(pay(bank, nacha([ADA]))) == {"paid": 1}
     back, rest = nacha([ADA.returned()], bank=ROUTING[1]), bank.home / "rest.ach"
