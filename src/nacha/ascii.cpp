@@ -32,6 +32,15 @@ void move_letter(std::string_view& text, std::string& ascii) {
   ascii.push_back(index < without_accents.size() ? without_accents[index] : '?');
 }
 
+// Whether a record begins at each multiple of its size. One that was filled by characters shifts the next.
+bool is_counted_in_bytes(std::string_view line) {
+  if (line.size() % record_size != 0) return false;
+  for (std::size_t start = record_size; start < line.size(); start += record_size) {
+    if (line[start] < '5' || line[start] > '9') return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 std::string to_ascii(std::string_view text) {
@@ -42,12 +51,15 @@ std::string to_ascii(std::string_view text) {
 }
 
 std::string line_to_ascii(std::string_view line) {
-  if (line.size() != record_size) return to_ascii(line);
+  if (!is_counted_in_bytes(line)) return to_ascii(line);
   std::string ascii;
-  ascii.reserve(record_size);
-  while (!line.empty()) {
-    if (line.starts_with("  ")) ascii.resize(record_size - line.size(), ' ');
-    move_letter(line, ascii);
+  ascii.reserve(line.size());
+  for (std::size_t end = record_size; end <= line.size(); end += record_size) {
+    for (std::string_view record = line.substr(end - record_size, record_size); !record.empty();) {
+      if (record.starts_with("  ")) ascii.resize(end - record.size(), ' ');
+      move_letter(record, ascii);
+    }
+    ascii.resize(end, ' ');
   }
   return ascii;
 }

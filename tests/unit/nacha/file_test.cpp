@@ -77,6 +77,21 @@ TEST(NachaFiles, EverySavedFormReadsAlike) {
   }
 }
 
+TEST(NachaFiles, WithoutLineEndsARecordIsOf94BytesOrOf94Characters) {
+  const std::string clean = fixture();
+  const std::string by_bytes = replaced(clean, "BYRON ", "BYR\xC3\x96N");
+  const std::string by_characters = replaced(clean, "BYRON", "BYR\xC3\x96N");
+  // Its marks fill one more record exactly, so its size does not tell.
+  std::string marked = "BYRON";
+  while (marked.size() < record_size + 5) marked += "\xCC\x88";
+  for (const std::string& lines : {by_bytes, by_characters, replaced(clean, "BYRON", marked)}) {
+    const std::string saved = replaced(lines, "\n", "");
+    ASSERT_EQ(error_of(saved), "accepted") << saved;
+    const File file = read(saved);
+    EXPECT_EQ(rest_file(file, all(file, Status::rest)), clean);
+  }
+}
+
 TEST(NachaFiles, NoDigitOfAControlOrOfWhatItCoversMayChange) {
   struct Columns {
     std::size_t line, first, last;
