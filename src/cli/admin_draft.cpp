@@ -19,7 +19,8 @@ std::string to_ask_again(const Motion& motion, const DraftOptions& options) {
     if constexpr (requires { action.reference; }) return " --reference " + to_hex(action.reference);
     if constexpr (requires { action.not_before; }) return " --not-before " + format_time(action.not_before);
     if constexpr (requires { action.suspension; }) return fmt::format(" --suspension {}", action.suspension);
-    if constexpr (requires { action.stop; }) return fmt::format(" --stop {}", action.stop);
+    if constexpr (requires { action.stop; })
+      return action.stop == no_position ? " --stop none" : fmt::format(" --stop {}", action.stop);
     if constexpr (requires { action.key; }) return " --stop none";
     return "";
   };

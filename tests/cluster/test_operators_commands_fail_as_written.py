@@ -5,7 +5,7 @@ import re
 import pytest
 
 from harness import keelhold
-from harness.machines import admin, join
+from harness.machines import admin, join, make_key
 
 
 @pytest.mark.parametrize("order", [["revoke-gateway", "--gateway", 1],  # the control
@@ -43,3 +43,11 @@ def test_asking_again_without_the_reference_is_refused(cluster):
     """It would ask about another order, be told that it did nothing, and lead to a second funding."""
     refused = admin("fund", "--account", 3, "--amount", 5, "--dir", cluster.dir, "--serial", 1, check=False)
     assert "--reference" in refused["error"]
+
+
+@pytest.mark.newest_version
+def test_an_admission_with_rights_is_asked_about_again_with_no_stop(cluster):
+    order = ["admit-gateway", "--dir", cluster.dir, "--gateway", cluster.shape.gateways, "--institution", 0,
+             "--public-key", make_key(cluster.home / "teller"), "--rights", "read"]
+    assert "ask again by adding --serial 2 --stop none." in keelhold("admin", *order).stdout
+    assert "not done twice" in keelhold("admin", *order, "--serial", 2, "--stop", "none").stdout
