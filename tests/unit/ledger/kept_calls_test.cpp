@@ -183,6 +183,16 @@ TEST_F(KeptCallRules, Version2GivesTheResultsAndPagesThatItAlwaysDid) {
   EXPECT_EQ(to_hex(sha256({said})), "32bee5c5aa653e2d053ecfb9b953db1932ce7c5a33c7aa7a2c3348975ad5690d");
 }
 
+// The digest is that of 0.4.0. No stored fixture has a kept call, since the real ring is too long to turn.
+TEST_F(KeptCallRules, Version3KeepsThemInThePagesThatItAlwaysDid) {
+  test = TestLedger({.ring = 3, .version = 3});
+  lose_answers(0, 2);
+  const Snapshot pages = pages_of(test.ledger());
+  EXPECT_EQ(pages.back()->size(), 2 * KeptCallRow::encoded_bytes);
+  EXPECT_EQ(to_hex(sha256({encode(pages)})),
+            "ff5fc6a204dd6fb25c0c14514d78efe08d1f6551b1f6f4bd51aac143606f9fb6");
+}
+
 TEST_F(KeptCallRules, AReplayStartsWithNoneAndSoPaysNoKeyTwice) {
   const Call lost = call_of(0, 0);
   test.call(0, lost);
