@@ -73,7 +73,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--gateways-build", type=Path, metavar="DIR", help="another release's build directory, for the gateways alone")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="for the timeline, the logs and all of bench's figures")
     options, for_up = parser.parse_known_args()
-    options.up = for_up
+    # The distances are to door hosts, and beyond seven seats `up` makes none unless it has many cores.
+    needs_doors = len(options.layout.one_way_ms) > 7 and not any(flag.startswith("--doors") for flag in for_up)
+    options.up = [*for_up, *(["--doors=1"] if needs_doors else [])]
     options.gateways = options.gateways or options.rate // 2
     if not (ROOT / "build/tests/libown_address.so").exists():
         parser.error("run `cmake --build build --target keelhold-check keelhold-delay` first")

@@ -37,6 +37,7 @@ def parse_options():
     parser.add_argument("--rate", type=int, default=30_000)
     parser.add_argument("--seconds", type=int, default=30)
     parser.add_argument("--batch", type=int, default=1)
+    parser.add_argument("--ledger-version", type=int, default=2, help="raised to this before the load; release 0.3 has only 2")
     parser.add_argument("--bench-flag", action="append", default=[], metavar="FLAG", help="as in --bench-flag=--x=y")
     parser.add_argument("--before", action="append", default=[], metavar="ACTION", help="before the load begins")
     parser.add_argument("--at", action="append", default=[], nargs=2, metavar=("SECONDS", "ACTION"))
@@ -105,7 +106,7 @@ def main():
     spare = STOLEN_GATEWAYS * institutions if any(action.startswith("steal:") for action in actions) else 0
     shape = Shape(options.accounts, options.gateways + spare, institutions, opening_balance=1_000_000)
     with tempfile.TemporaryDirectory(prefix="keelhold-trial-", dir="/dev/shm" if options.in_memory else None) as home:
-        cluster = Cluster(Path(home), shape, options.replicas)
+        cluster = Cluster(Path(home), shape, options.replicas, version=options.ledger_version)
         script = Script(cluster, options.gateways)
         try:
             # The textbook designs are those of a replica that serves gateways itself.

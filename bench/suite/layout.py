@@ -68,7 +68,7 @@ class FreshCluster(TroubledCluster):  # type: ignore[misc]
         super().create(*more_flags)
         plan = shutil.move(self.dir / "cluster.toml", self.home)
         shutil.rmtree(self.dir)
-        keelhold("deploy", "--dir", self.dir, "--plan", plan)
+        keelhold("deploy", "--dir", self.dir, "--plan", plan, *(["--images", self.images] if self.spares else []))
         self.run("provision", *(f"--host={host.name}" for host in (self.dir / "hosts").iterdir()))
         (self.dir / "logs").mkdir()
 

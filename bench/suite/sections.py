@@ -58,10 +58,11 @@ TARGETS = {
         "leader-killed": trial("--seconds 10 --at 3 kill-leader --check", LOAD | {"gap": "longest_gap_ms"}),
     },
     "rate": {f"{seats}:{thousands}k": trial(f"--replicas {seats} --rate {thousands}000 {REBUILDS} --check")
-             for seats, rates in {4: (45, 60, 75, 90, 105, 120, 150), 7: (20, 45, 60, 75, 90)}.items() for thousands in rates},
+             for seats, rates in {4: (45, 60, 75, 90, 105, 120, 150), 7: (20, 45, 50, 60, 75, 90)}.items() for thousands in rates},
     "capacity": {
         "three-doors": trial("--seconds 15 --doors 3 --check", COLUMNS),
         "gateways": trial("--seconds 15 --doors 3 --gateways 60000 --institutions 1000 --check"),
+        "gateways-rebuilt": trial(f"{REBUILDS} --gateways 60000 --institutions 1000 --check", COLUMNS, 180),
         "few-large": trial("--seconds 10 --rate 120000 --bench-flag=--traffic=few-large --check"),
         "payout": trial("--seconds 10 --bench-flag=--payout-rate=400000", LOAD | {"singles_p99": "kinds.transfer.p99_ms"}),
         # Long enough for the seats to write a checkpoint.
@@ -76,6 +77,9 @@ TARGETS = {
         **{name: across(f"{PEAK_ACROSS} --trigger {trigger}") for name, trigger in
            {"across": "none", "silent": "attack:silent", "flood-carefully": "attack:flood-carefully"}.items()},
         "stalls": across(f"{PEAK_ACROSS} --trigger attack:silent --stall-gap 5"),
+        "stalls-nine": across(f"{PEAK_ACROSS} --trigger attack:silent --stall-gap 5 --layout 3:5,2:10,2:15,2:10"),
+        **{f"lost-{seats}": across(f"{PEAK_ACROSS} --seconds 30 --trigger lose-site:0@15 --layout {layout}") for seats, layout in
+           {6: "2:5,2:10,2:15", 8: "2:5,2:10,2:15,2:10", 9: "3:5,3:10,3:15"}.items()},
         "storm": across("--trigger attack:silent"),
         "history-storm": across("--rate 12000 --gateways 8000 --history-percent 12 --trigger attack:silent+surge:3:4"),
     },
