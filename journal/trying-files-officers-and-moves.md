@@ -17,15 +17,17 @@ The four wrong answers that they found have entries among [the bugs](bugs/README
 | A NACHA file without line ends was refused if it had UTF-8 padded by bytes | A line is cut by bytes if a record then begins at every 94th, and otherwise by characters |
 | `admit-gateway --rights` suggested `--stop 18446744073709551615` | It says `--stop none` |
 
-Under a delegation, `admin` and `audit` of 0.3.2 say "no open door was found", which misleads. That is the old program's message, so only the changelog and the guide can warn of it.
-
 ### What was weighed
 **A delegation that the disks lack.** One that the directory has noted was in force, so the disks are old. One that is given as `--delegation` may never have been submitted, and then they are not. To tell those apart would give two operators different findings from the same disks, if one has the note and the other the motion. So both count as old, at the cost of a leap that was not needed. A new kind of flaw would have read better, but flaws are in the genesis file, which gateways of 0.3.2 must decode.
 
 **A former routing number.** The ledger keeps none, and a listing's history is only in its own member's feed. To match on the trace number, account and amount alone could give a stranger's return to a member whose core system numbers its traces from 1. But a trace begins with its bank's routing number, so the return must name that. A payer that still has the number comes first.
-Every return to a bank that is no member now needs a search too. To read 30 days of the feed for each would slow nearly every file of returns, so those go back only to the batch's effective date, which NACHA has a return copy from its original. What is left: a return whose trace does not begin with the former number, or whose batch is dated after its payment, still goes to the rest.
+Every return to a bank that is no member now needs a search too. To read 30 days of the feed for each would slow nearly every file of returns, so those go back only to the batch's effective date, which NACHA has a return copy from its original.
 
 **Bytes or characters.** The size alone does not tell, since a file that counts characters and has 94 accented letters is a multiple of 94 bytes too.
+
+## Not mended, and without a test
+- Under a delegation, `admin` and `audit` of 0.3.2 say "no open door was found", which misleads. That is the old program's message, so only the changelog and the guide can warn of it.
+- A return to a former routing number still goes to the rest if its trace number does not begin with that, or if its batch is dated after its payment.
 
 ## A test that lost a race
 The test of a key in an HSM gave the signer the message and then a line end, through a pipe, and expected a wrong signature. But `pkcs11-tool` signs whatever its first read returns, so once in a while the signature was right. The longer message now goes through a file.
