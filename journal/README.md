@@ -53,6 +53,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [The first figures without dials, debts and the flood's limits together](the-first-figures-without-dials.md)
 - [A simulated attacker who moves between seats](the-moving-attacker.md)
 - [The second national run](the-second-national-run.md)
+- [The size of 0.4.0, and why the manual did not shrink](the-size-of-0-4-0.md)
 - [Where the time goes at full size](time-at-full-size.md)
 - [Trying files, officers and moves as a user](trying-files-officers-and-moves.md)
 - [Trying to break the witnesses](trying-to-break-the-witnesses.md)
