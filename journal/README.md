@@ -164,6 +164,7 @@ The developers, reviewers and testers that entries mention were language models.
 ## Rebuilds
 - [A successor in an overload](a-successor-in-an-overload.md)
 - [A successor that was seated unheard](a-successor-seated-unheard.md)
+- [May a successor skip checkpoints?](a-successor-skips-a-checkpoint.md)
 - [Keeping the proof of a fork](keeping-the-proof-of-a-fork.md)
 - [Checkpoints that cost little, for 2 million accounts and for 100 million](large-state.md)
 - [Limiting network, disk and processors without privileges](limits-without-privileges.md)

@@ -154,7 +154,7 @@ The likely causes are [the wait at a door that has just fallen silent](bugs/s197
 The audit had replayed each journal without a complaint. But it gave no verdict: we stopped it while it read the live balances, of which it gets under 1 MB a second between sites.
 
 ## What stands in the way
-- **A rebuild at this rate nearly fills the slack.** A successor spends 20 to 25 s on fetching, and then replays only about twice as fast as the cluster runs, since it must write every checkpoint on its way. It should be able to skip those that no voter will ask for.
+- **A rebuild at this rate nearly fills the slack.** A successor spends 20 to 25 s on fetching, and then replays only about twice as fast as the cluster runs, since it must write every checkpoint on its way. It should be able to skip those that no voter will ask for. [Later measurements](a-successor-skips-a-checkpoint.md) found less to gain there.
 - **A host at half speed cannot execute 120,000 a second.** The executor takes 30 to 45% of a whole core, and most while a checkpoint is written, which is half of the time. One replica's took 70 to 80% on a host that withheld nothing: `malloc` and the kept calls led its profile.
 - **A checkpoint writes every account,** though about a twentieth have changed. That takes 70% of a core, bounds a successor's replay, and is sent to the vault and to each successor.
 - **Looking up history has no capacity to spare** once a backlog makes every look-up an old one.
