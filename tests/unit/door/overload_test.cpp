@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "fakes/known_bug.hpp"
 #include "unit/door/lone_door.hpp"
 
 namespace keelhold {
@@ -49,7 +48,6 @@ TEST_F(StalledDoor, ThatIsNeverIdleTellsOfNoLongerWaitThanAnyRequestHasHad) {
     longest_told = std::max(longest_told, told_wait());
   }
   ASSERT_EQ(answered.size(), 20U);
-  const KnownBug known("S1971");
   EXPECT_LE(longest_told / 1ms, longest_wait / 1ms);
 }
 
