@@ -8,8 +8,8 @@
 
 namespace keelhold {
 
-// How long a door's oldest request has waited, as far as that concerns a member. Queues are fair among members,
-// so the one that is furthest behind, which may be flooding, holds up only itself.
+// How long a door's oldest request has waited, as far as that concerns a member. Queues are fair among
+// members, so the one that is furthest behind, which may be flooding, holds up only itself.
 class OldestRequests {
  public:
   void add(const Digest& request, u32 member, Time since) {
