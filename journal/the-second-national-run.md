@@ -147,7 +147,7 @@ A row also carries the backlog of the one before, so it says little about its ow
 | `flood-carefully` | 130; 103 | 532, 631, 770 | 287, 356, 401 | 2,606; 1,006 |
 
 **Beside silent seats it is worse.** In so short a run the attack's first seconds set p99, and from second 10 on the two are alike: 134 to 189 before, and 127 to 181 now.
-The likely causes are [the wait at a door that has just fallen silent](bugs/s1971-a-busy-door-overstates-its-wait.md), and two changes of leader in place of one. They were not told apart.
+The likely causes are [the wait at a door that has just fallen silent](bugs/s1971-a-busy-door-overstates-its-wait.md), and two changes of leader in place of one. [The first was it](just-after-doors-fall-silent.md), and has since been fixed.
 
 ## What was checked
 **Neither long run lost a payment or gave a wrong answer.** The checker replayed both journals, of 134.7 and 132.5 million entries, and found all 290 million answers true.
