@@ -200,6 +200,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Hedging a late request](hedging.md) (superseded)
 - [The speed of the HTTP path](http-path-speed.md)
 - [A key stands for ids, not for an answer](idempotency-keys.md) (superseded)
+- [Just after doors fall silent](just-after-doors-fall-silent.md)
 - [The key cache and the payer](key-cache-and-payer.md)
 - [Idempotency keys in the journal](keys-in-the-journal.md)
 - [The live state is its own snapshot](ledger-pages.md)
