@@ -22,7 +22,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
 - [S1380: Hidden lanes depose an honest leader at the furthest site](s1380-hidden-lanes-depose-a-far-leader.md)
 - [S1970: A spare door that feigns a short wait can win a new gateway's first race](s1970-a-false-usual-wait-wins-a-race.md)
-- [S1971: A door that is never idle overstates its wait, and invites copies late](s1971-a-busy-door-overstates-its-wait.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
 
@@ -144,6 +143,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S200: A door opens before it hears that the replicas are full](s200-a-door-opens-before-it-hears.md)
 - [S462: A door tells every member of a flooder's wait](s462-a-door-tells-all-of-a-flooders-wait.md)
 - [S1620: A gateway with a backlog loses part of each window, and stands still](s1620-a-gateway-loses-part-of-its-own-window.md)
+- [S1971: A door that is never idle overstates its wait, and invites copies late](s1971-a-busy-door-overstates-its-wait.md)
 - [W26: A door's word names a flooder](w26-a-door-names-a-flooder.md)
 
 ## Wardens and hosts
