@@ -12,7 +12,7 @@ Both are larger than before, because the release also added features. The last p
 `wc` counts each bar of a table as a word, so turning a paragraph into a table raises the count.
 
 ## Lines of `src`
-| Folder | 7164d066 | d89d7ffd | Change |
+| Folder | 7164d066 | 2a168218 | Change |
 |---|---|---|---|
 | `admin` | 611 | 672 | +61 |
 | `audit` | 2,261 | 2,595 | +334 |
@@ -23,7 +23,7 @@ Both are larger than before, because the release also added features. The last p
 | `consensus` | 4,515 | 4,990 | +475 |
 | `console` | 1,475 | 1,476 | +1 |
 | `disaster` | 3,031 | 3,149 | +118 |
-| `door` | 2,428 | 2,607 | +179 |
+| `door` | 2,428 | 2,624 | +196 |
 | `execution` | 1,002 | 1,362 | +360 |
 | `format1` | 2,239 | 2,239 | +0 |
 | `gateway` | 3,338 | 4,318 | +980 |
@@ -44,25 +44,25 @@ Both are larger than before, because the release also added features. The last p
 | `vault` | 3,006 | 3,115 | +109 |
 | `warden` | 6,252 | 7,136 | +884 |
 | `witness` | 919 | 919 | +0 |
-| All | 93,570 | 110,319 | +16,749 |
+| All | 93,570 | 110,336 | +16,766 |
 
 `index` and `nacha` are new. `upgrade` gave its inventory and its changeover to `cluster`, which [shares them with `recover`](one-inventory.md). We did not separate what the simplifications deleted from what the features added.
 
 ## Words of `docs`
 f5cdb4db is the commit before the last pass. Other changes to `promises.md`, `performance.md` and some pages of `internals` fall between the last two columns too.
 
-| Folder | 7164d066 | f5cdb4db | d89d7ffd |
+| Folder | 7164d066 | f5cdb4db | 2a168218 |
 |---|---|---|---|
 | `docs` itself | 14,005 | 15,534 | 16,852 |
 | `docs/auditor` | 11,235 | 12,909 | 12,453 |
 | `docs/developer` | 7,406 | 12,581 | 12,697 |
-| `docs/internals` | 30,414 | 36,763 | 35,146 |
+| `docs/internals` | 30,414 | 36,763 | 35,162 |
 | `docs/operator` | 25,742 | 29,620 | 30,934 |
-| All | 88,802 | 107,407 | 108,082 |
+| All | 88,802 | 107,407 | 108,098 |
 
 12 pages are new since 7164d066, with 10,337 words.
 
-| Page | 7164d066 | f5cdb4db | d89d7ffd | What the last pass did |
+| Page | 7164d066 | f5cdb4db | 2a168218 | What the last pass did |
 |---|---|---|---|---|
 | `operator/runbook.md` | 6,474 | 7,022 | 6,885 | Five entries gave their own advice on restored disks. They now link to two procedures under the first table. Alarms are grouped as in `warden/alarms.hpp`, and long entries became lists |
 | `operator/recovery.md` | 4,146 | 2,658 | 3,153 | Its proofs had already gone to `internals/recovery.md`. The table now quotes the real refusals, and the steps for many machines have every command |
@@ -104,7 +104,7 @@ For the glossary, a script listed every term that a page sets in bold or italics
 The search is not a test, since most bold words are only emphasis.
 
 ## What a newcomer found
-A model that had not seen the project then founded a cluster on separate directories, without systemd. It lost two seats and recovered, and lost every replica's disk and restored. Each worked from the pages, but it had to guess in 14 places. The worst were these, and all are now in the pages:
+A model that had not seen the project then founded a cluster on separate directories, without systemd. It lost two seats and recovered, and lost every replica's disk and restored. Each worked from the pages, but it reported 15 gaps. The worst were these, and all are now in the pages:
 
 - **The runbook's first table had no row for seats that are lost for good.** No alarm names `recover` then. `status` shows `warden_silent` and `clock_unconfirmed`, whose entries said to replace the warden and to fix the clocks.
 - A surviving machine was told to make its new key before it was told to move the old files away.
