@@ -56,6 +56,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [The size of 0.4.0, and why the manual did not shrink](the-size-of-0-4-0.md)
 - [Where the time goes at full size](time-at-full-size.md)
 - [Trying files, officers and moves as a user](trying-files-officers-and-moves.md)
+- [Trying the last fixes of 0.4.0](trying-the-last-fixes.md)
 - [Trying to break the witnesses](trying-to-break-the-witnesses.md)
 - [Two tiers of tests, and where their time goes](two-tiers-of-tests.md)
 - [What one seat, one key or a stranger can still do](what-one-attacker-can-still-do.md)
