@@ -21,6 +21,7 @@ The four wrong answers that they found have entries among [the bugs](bugs/README
 **A delegation that the disks lack.** One that the directory has noted was in force, so the disks are old. One that is given as `--delegation` may never have been submitted, and then they are not. To tell those apart would give two operators different findings from the same disks, if one has the note and the other the motion. So both count as old, at the cost of a leap that was not needed. A new kind of flaw would have read better, but flaws are in the genesis file, which gateways of 0.3.2 must decode.
 
 **A former routing number.** The ledger keeps none, and a listing's history is only in its own member's feed. To match on the trace number, account and amount alone could give a stranger's return to a member whose core system numbers its traces from 1. But a trace begins with its bank's routing number, so the return must name that. A payer that still has the number comes first.
+That still paid the wrong member ([W2050](bugs/w2050-a-return-goes-to-the-wrong-member.md)), so such a match now stops the file.
 Every return to a bank that is no member now needs a search too. To read 30 days of the feed for each would slow nearly every file of returns, so those go back only to the batch's effective date, which NACHA has a return copy from its original.
 
 **Bytes or characters.** The size alone does not tell, since a file that counts characters and has 94 accented letters is a multiple of 94 bytes too.

@@ -45,7 +45,7 @@ struct Candidate {
 struct Wanted {
   std::vector<std::size_t> entries;
   std::vector<Candidate> candidates;
-  std::vector<Candidate> renumbered;  // whose payers have another routing number now
+  std::vector<Candidate> renumbered;  // whose payers may have had the return's routing number then
 };
 
 class Search {
@@ -91,13 +91,20 @@ class Search {
             "its envelope key, or take the line out and return that payment by its position",
             file_.entries()[wanted.entries.front()].line, unread->second);
       }
-      if (wanted.candidates.empty()) wanted.candidates = std::move(wanted.renumbered);
       std::ranges::sort(wanted.candidates, std::greater(), &Candidate::position);
       std::set<Position> taken;
       for (const std::size_t index : wanted.entries) {
         const FileEntry& entry = file_.entries()[index];
-        if (wanted.candidates.empty()) break;
         const std::vector<Candidate> marked = with_marks_of(index, wanted.candidates);
+        // Nothing here can tell whose number it was, and a guess could pay the wrong member.
+        const auto doubtful = marked.empty() ? wanted.renumbered : with_marks_of(index, wanted.renumbered);
+        if (!doubtful.empty()) {
+          return refuse(
+              "line {} may return the payment at journal position {}, whose payer does not have its routing "
+              "number now. Take the line out. If that is its payment, return it by its position",
+              entry.line, doubtful.front().position);
+        }
+        if (wanted.candidates.empty()) continue;
         const Candidate& original = best_of(marked.empty() ? wanted.candidates : marked,
                                             batch_header::effective.date(entry.batch), taken);
         taken.insert(original.position);

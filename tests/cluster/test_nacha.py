@@ -114,16 +114,32 @@ def test_a_return_among_equal_payments_goes_to_its_own_originator(bank):
     assert gains(bank, 4, 8, 12) == [0, -300, 0]
 
 
-def test_a_return_finds_a_payer_whose_routing_number_has_changed(bank):
-    assert counts(pay(bank, nacha([ADA]))) == {"paid": 1}
-    bank.run("pay", 8, f"{ROUTING[1]}:55", 7)
-    posted = entries_in(export(bank, 1, 1).stdout)
-    admin("set-member", "--dir", bank.dir, "--institution", 0, "--routing", ROUTING[2], "--name", "Merged", "--inbox", 0,
-          "--envelope-key", bank.json("members", "--gateway", 0)["members"][0]["envelope_key"])
-    elsewhere = ADA.returned()._replace(routing=STRANGER)
-    back = nacha([*(one.returned() for one in posted), elsewhere], bank=ROUTING[1])
-    assert counts(pay(bank, back, "--rest", bank.home / "rest.ach", debit=1)) == {"paid": 2, "rest": 1}
-    assert gains(bank, 4, 8, 1) == [0, 0, 0]
+def test_no_return_guesses_whose_routing_number_it_names(bank):
+    def relist(member: int, routing: str) -> None:
+        listed = next(one for one in bank.json("members", "--gateway", 0)["members"] if one["routing"] == ROUTING[member])
+        admin("set-member", "--dir", bank.dir, "--institution", member, "--routing", routing, "--name", "Merged", "--inbox", member,
+              "--envelope-key", listed["envelope_key"])
+
+    def of_company(digit: str, *entries: Entry, **file: str) -> str:
+        return nacha(list(entries), **file).replace("1234567890", digit * 10)
+
+    def send_back(digit: str, entry: Entry) -> dict:
+        return pay(bank, of_company(digit, entry, bank=ROUTING[1]), "--rest", bank.home / "rest.ach", debit=1)
+
+    # Member 0's number passes to member 2, and each pays an equal entry under it.
+    list_member(bank, 2)
+    assert counts(pay(bank, of_company("1", ADA))) == {"paid": 1}
+    first = bank.json("statement", 4)["transfers"][0]["position"]
+    relist(0, STRANGER)
+    relist(2, ROUTING[0])
+    doubt = f"line 3 may return the payment at journal position {first}, whose payer"
+    assert doubt in send_back("1", ADA.returned())["error"]
+    assert counts(pay(bank, of_company("2", ADA), debit=6)) == {"paid": 1}
+    assert doubt in send_back("1", ADA.returned())["error"] and doubt in send_back("3", ADA.returned())["error"]
+    assert gains(bank, 4, 6, 1) == [-300, -300, 600]
+    assert counts(send_back("2", ADA.returned())) == {"paid": 1}
+    bank.run("return", first, "--amount", 300, "--code", "R003", "--gateway", 1)
+    assert gains(bank, 4, 6, 1) == [0, 0, 0]
 
 
 def test_a_return_waits_for_the_envelope_key_of_its_payment(bank):
