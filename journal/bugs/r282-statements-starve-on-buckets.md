@@ -19,6 +19,6 @@ Such a reply is verified like any other, and each seat has its own room for them
 
 **Cost.** Up to 32 MiB of a replica's memory.
 
-**Still open.** With that fix, the roaming attack failed again at a load of 120 on 32 cores: 9 of 692 statements went unanswered, and others took up to 69 s. It did so once more at a load of about 150, with 9 of 13,581 requests.
+**Still open.** With that fix, the roaming attack failed again at a load of 120 on 32 cores: 9 of 692 statements went unanswered, and others took up to 69 s. It did so once more at a load of about 150, with 9 of 13,581 requests. [The tests of a failing service](../races-in-the-tests.md#what-is-left) also fail when radosgw is starved.
 
 **Tests.** `Queries.AreAnsweredInTheEndThoughEveryVaultTakesFiveSeconds`. `Queries.StatementsBeginWithinAMinuteIfASlowServiceCanReadThatMuch` is expected to fail. It imitates a slow service, and we have not shown that the runs above failed for the same reason.

@@ -4,7 +4,7 @@
 1. A routing number passed from one member to another, and each paid an equal entry under it. The return with the first one's company identification was paid to the second.
 2. A member paid a file whose trace numbers began with another bank's number. Once any member had changed its listing, a return to that bank was paid to this member.
 
-**Found by** a model that [tried the last fixes](../trying-files-officers-and-moves.md) on real processes. No release had either case.
+**Found by** a model that [tried the last fixes](../trying-the-last-fixes.md) on real processes. No release had either case.
 
 **Cause.** The ledger keeps no former routing numbers, and only the position of the last change to any listing. So the search took today's owner of a number for its owner at the time.
 The second case came from an attempt to [find renumbered payers](../trying-files-officers-and-moves.md#what-was-weighed) by their trace numbers, which was a guess too.

@@ -54,7 +54,10 @@ def test_a_gateway_gets_no_session_with_a_replica(new_cluster):
     assert pay_at(seat["doors"][0]["gateway_address"]).returncode == 0
 
 
+@pytest.mark.long
 def test_hostile_doors_in_most_seats_and_a_hostile_replica_gain_nothing(new_cluster):
+    # A minute for each of the two seats beyond f. For the last 30 s of that, bench waits by itself.
+    search_s = 2 * 60 - 30
     cluster = new_cluster(doors=1, drill=True, shape=Shape(gateways=100))
     load = cluster.start_load()
     with ExitStack() as attacks:
@@ -63,12 +66,12 @@ def test_hostile_doors_in_most_seats_and_a_hostile_replica_gain_nothing(new_clus
         forger = attacks.enter_context(Attacker(cluster, "--seat", 2, "--only-doors", "--persist", "mint"))
         liar.wait_for("with f seats and a door")
         forger.wait_for("forged a request")
-        # A minute for each of the two seats beyond f. For the last 30 s of that, bench waits by itself.
-        honest_door_due = time.monotonic() + 2 * 60 - 30
+        honest_door_due = time.monotonic() + search_s
         cluster.rebuild(1)
         liar.wait_for(r"(?s)holds the door.*holds the door")
         assert not liar.has_said("holds incarnation")
         cluster.wait_for_progress()
         time.sleep(max(0, honest_door_due - time.monotonic()))
         assert load.finish()["false_answers_caught"] > 0
-        cluster.verify()
+        # It reads through new gateways, which must find the honest door too.
+        cluster.verify(last_read_s=search_s)

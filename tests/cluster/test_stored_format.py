@@ -2,7 +2,7 @@
 
 import json
 import tarfile
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -62,10 +62,12 @@ def test_a_stopped_cluster_of_ledger_version_3_goes_on_where_it_was(network, scr
                                for number, home in enumerate(homes)]
 
     offer = stored["open"]
-    for _ in range(2):
-        assert said(payer.insist("/v1/payments", "open", offer["body"])) == "expired"
-    for call in stored["calls"]:
-        assert holds(gateways[call["member"]].insist(call["target"], call["key"], call["body"]).body, call["answer"]), call["key"]
+    # HTTP forgets a key after 31 days, and a file's keys last for ever.
+    if datetime.now(UTC) < VERSION_3_STOPPED + timedelta(days=30):
+        for _ in range(2):
+            assert said(payer.insist("/v1/payments", "open", offer["body"])) == "expired"
+        for call in stored["calls"]:
+            assert holds(gateways[call["member"]].insist(call["target"], call["key"], call["body"]).body, call["answer"]), call["key"]
     again = keelhold("pay-file", scratch / "payroll.ach", "--format", "nacha", "--debit", 8, "--dir", homes[0], "--gateway", 0,
                      "--key", homes[0] / "key", "--json", *PATIENTLY)
     assert from_json(again.stdout)["already_paid"]["count"] == "70"

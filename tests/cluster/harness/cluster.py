@@ -223,10 +223,12 @@ class Cluster:
         with paused(self.seat_processes(*others[:self.f])):
             self.wait_for_progress()
 
-    def verify(self, auditor=KEELHOLD):
-        """The end of every test: no money made or lost, `audit` clean, and every record true to the journal."""
+    def verify(self, auditor=KEELHOLD, last_read_s=0):
+        """The end of every test: no money made or lost, `audit` clean, and every record true to the journal.
+        Its reads have 30 s from when the last is due."""
         accounts = range(self.shape.accounts)
-        balances = self.ask([Row(0, self.shape.spare_gateway(a), "balance", a) for a in accounts])
+        balances = self.ask([Row(last_read_s * 10**6 if a == accounts[-1] else 0, self.shape.spare_gateway(a), "balance", a)
+                             for a in accounts])
         # An unanswered transfer may still settle among these reads. The checker judges each of them anyway.
         if len({row.position for row in balances}) == 1:
             assert sum(int(row.value) for row in balances) == len(accounts) * self.shape.opening_balance

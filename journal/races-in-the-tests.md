@@ -1,0 +1,28 @@
+# Races in the tests of real processes
+Topic: Checking and measuring
+
+## The problem
+CI runs over 900 tests of real processes once, and repeats none. Two whole runs in a row each failed in one test, and each time the test was wrong, not the product.
+A test that fails once in twenty passes the few runs that its author gives it, and a handful of those fail half of all runs.
+
+## How we looked
+Both of those tests were new or changed in this release. Reading about 2,400 lines of such tests found nothing certain. So we repeated them, eight or nine at once on 14 cores of a machine with a load of 150 to 440:
+98 new or changed tests four or five times, and most of the 148 tests of attacks, crashes, rebuilds and stores twice. Then the whole suite ran once, at the same load. A second reader looked at each day's changes for anything that depends on time.
+
+| Test | How often | Cause | Now |
+|---|---|---|---|
+| `test_the_guide_restores_a_cluster_from_its_stores[segments]` | 4 of about 40 | It wanted every entry of the last segment. But a batch is restored whole or not at all, and about one segment in twenty ends inside one. The failures were 1 or 2 entries short | It allows fewer than a batch's 8. Another test asserts the exact position |
+| `test_hostile_doors_in_most_seats_and_a_hostile_replica_gain_nothing` | 1 of 3 | P21 gives a gateway two minutes to find the one honest door. When that promise changed, the test gave its load those minutes, but not the new gateways that read the balances at the end. They usually hurry like a command, but not if connecting has taken over 3 s | Those reads get the promised time too, and no more |
+| `test_rights_of_keys_and_tokens` | Never; found by reading | A gateway that has been idle for 15 s reads its rights again, and then rightly answers 403 where the test wanted 202 | It takes either there. An earlier request still asserts the 202 |
+| The test of the version 3 fixture | Always, 31 days on; found by reading | It repeats HTTP's keys, which expire | It repeats them only while they last. A file's keys last for ever |
+
+## What is left
+When six tests of buckets ran at once on those cores, radosgw itself timed out. The three tests of a failing service then found no whole store within two minutes, in both rounds, and the roaming attack left statements unanswered ([R282](bugs/r282-statements-starve-on-buckets.md)).
+CI spreads them out, and keeps about half of its cores idle. We changed none of them, so they can still fail on a starved machine.
+
+## What we rejected
+| Option | Why not |
+|---|---|
+| Repeat a failed test | It hides the product's races too |
+| Move the tests that have failed to `make soak` | They hold promises, and the soak seldom runs |
+| Twenty runs of every new test | It is the rule, and would have caught the first. It was skipped for lack of cores, which cost far more than it saved |
