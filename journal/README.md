@@ -21,6 +21,7 @@ The developers, reviewers and testers that entries mention were language models.
 <!-- scripts/index-journal writes all that follows. -->
 
 ## Checking and measuring
+- [A hundred and eighty gigabytes](a-hundred-and-eighty-gigabytes.md)
 - [A newcomer founds a cluster, and recovers it twice](a-newcomer-founds-and-recovers.md)
 - [A siege: strangers and hostile seats at once](a-siege.md)
 - [What a stolen warden adds, and other late finds](a-stolen-warden.md)
