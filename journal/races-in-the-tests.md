@@ -12,7 +12,7 @@ Both of those tests were new or changed in this release. Reading about 2,400 lin
 | Test | How often | Cause | Now |
 |---|---|---|---|
 | `test_the_guide_restores_a_cluster_from_its_stores[segments]` | 4 of about 40 | It wanted every entry of the last segment. But a batch is restored whole or not at all, and about one segment in twenty ends inside one. The failures were 1 or 2 entries short | It allows fewer than a batch's 8. Another test asserts the exact position |
-| `test_hostile_doors_in_most_seats_and_a_hostile_replica_gain_nothing` | 1 of 3 | P21 gives a gateway two minutes to find the one honest door. When that promise changed, the test gave its load those minutes, but not the new gateways that read the balances at the end. They usually hurry like a command, but not if connecting has taken over 3 s | Those reads get the promised time too, and no more |
+| `test_hostile_doors_in_most_seats_and_a_hostile_replica_gain_nothing` | 1 of 3 | P21 gives a gateway two minutes to find the one honest door. When that promise changed, the test gave its load those minutes, but not the new gateways that read the balances at the end. They usually hurry like a command, but not if connecting has taken over 3 s | Those reads get the promised time too, and no more. So do the audit and the load's last requests: a reviewer saw those answered only 7 s before their time ran out, since it was counted from the attack's start |
 | `test_rights_of_keys_and_tokens` | Never; found by reading | A gateway that has been idle for 15 s reads its rights again, and then rightly answers 403 where the test wanted 202 | It takes either there. An earlier request still asserts the 202 |
 | The test of the version 3 fixture | Always, 31 days on; found by reading | It repeats HTTP's keys, which expire | It repeats them only while they last. A file's keys last for ever |
 

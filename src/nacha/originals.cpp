@@ -85,7 +85,7 @@ class Search {
     for (auto& [likeness, wanted] : wanted_) {
       // The rest is for good, and the ACH operator would pay back what never came through it.
       const auto unread = unreadable_.find({likeness.amount, likeness.trace, likeness.payer});
-      if (wanted.candidates.empty() && unread != unreadable_.end()) {
+      if (unread != unreadable_.end()) {
         return refuse(
             "line {} may return the payment at journal position {}, whose envelope does not open here. Add "
             "its envelope key, or take the line out and return that payment by its position",
@@ -159,12 +159,9 @@ class Search {
     const auto parties = session_.acting().payments.open(payer->member, *payment);
     for (const RoutingNumber routing : payers_.at(event.view.head.amount)) {
       Likeness likeness{entry->amount, trace_of(*payment, routing, sequence), routing};
-      // The ledger keeps no former routing number, but a trace number begins with that of its day.
+      // The ledger keeps no former routing number, so before the last change any payer may have had this one.
       const bool is_renumbered = routing != payer->listing.routing;
-      if (is_renumbered && (event.position > payer->changed_at ||
-                            !likeness.trace.starts_with(fmt::format("{:08}", bank_of(routing))))) {
-        continue;
-      }
+      if (is_renumbered && event.position > payer->changed_at) continue;
       if (!parties) {
         unreadable_.emplace(std::move(likeness), event.position);
         continue;

@@ -66,12 +66,12 @@ def test_hostile_doors_in_most_seats_and_a_hostile_replica_gain_nothing(new_clus
         forger = attacks.enter_context(Attacker(cluster, "--seat", 2, "--only-doors", "--persist", "mint"))
         liar.wait_for("with f seats and a door")
         forger.wait_for("forged a request")
-        honest_door_due = time.monotonic() + search_s
+        load_ends = time.monotonic() + search_s
         cluster.rebuild(1)
         liar.wait_for(r"(?s)holds the door.*holds the door")
         assert not liar.has_said("holds incarnation")
         cluster.wait_for_progress()
-        time.sleep(max(0, honest_door_due - time.monotonic()))
-        assert load.finish()["false_answers_caught"] > 0
+        time.sleep(max(0, load_ends - time.monotonic()))
+        assert load.finish(last_read_s=search_s)["false_answers_caught"] > 0
         # It reads through new gateways, which must find the honest door too.
         cluster.verify(last_read_s=search_s)

@@ -115,6 +115,8 @@ def test_a_return_among_equal_payments_goes_to_its_own_originator(bank):
 
 
 def test_no_return_guesses_whose_routing_number_it_names(bank):
+    ada = ADA._replace(trace="999999990000001")
+
     def relist(member: int, routing: str) -> None:
         listed = next(one for one in bank.json("members", "--gateway", 0)["members"] if one["routing"] == ROUTING[member])
         admin("set-member", "--dir", bank.dir, "--institution", member, "--routing", routing, "--name", "Merged", "--inbox", member,
@@ -128,16 +130,16 @@ def test_no_return_guesses_whose_routing_number_it_names(bank):
 
     # Member 0's number passes to member 2, and each pays an equal entry under it.
     list_member(bank, 2)
-    assert counts(pay(bank, of_company("1", ADA))) == {"paid": 1}
+    assert counts(pay(bank, of_company("1", ada))) == {"paid": 1}
     first = bank.json("statement", 4)["transfers"][0]["position"]
     relist(0, STRANGER)
     relist(2, ROUTING[0])
     doubt = f"line 3 may return the payment at journal position {first}, whose payer"
-    assert doubt in send_back("1", ADA.returned())["error"]
-    assert counts(pay(bank, of_company("2", ADA), debit=6)) == {"paid": 1}
-    assert doubt in send_back("1", ADA.returned())["error"] and doubt in send_back("3", ADA.returned())["error"]
+    assert doubt in send_back("1", ada.returned())["error"]
+    assert counts(pay(bank, of_company("2", ada), debit=6)) == {"paid": 1}
+    assert doubt in send_back("1", ada.returned())["error"] and doubt in send_back("3", ada.returned())["error"]
     assert gains(bank, 4, 6, 1) == [-300, -300, 600]
-    assert counts(send_back("2", ADA.returned())) == {"paid": 1}
+    assert counts(send_back("2", ada.returned())) == {"paid": 1}
     bank.run("return", first, "--amount", 300, "--code", "R003", "--gateway", 1)
     assert gains(bank, 4, 6, 1) == [0, 0, 0]
 
@@ -150,6 +152,13 @@ def test_a_return_waits_for_the_envelope_key_of_its_payment(bank):
     (bank.home / "away").rename(bank.dir / "envelope-keys")
     assert counts(pay(bank, back, "--rest", rest, debit=1)) == {"paid": 1}
     assert gains(bank, 4, 1) == [0, 0]
+
+    # Nor does it take an equal payment whose envelope does open.
+    (bank.dir / "envelope-keys" / "1-0").unlink()
+    list_member(bank, 1, generation=1)
+    assert counts(pay(bank, nacha([ADA], modifier="B"))) == {"paid": 1}
+    (bank.dir / "envelope-keys" / "0-0").unlink()
+    assert "does not open" in pay(bank, nacha([ADA.returned()], bank=ROUTING[1], modifier="B"), debit=1)["error"]
 
 
 def test_a_file_pays_once_through_a_kill_rivals_and_a_bank_that_joins(bank):

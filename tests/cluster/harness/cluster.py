@@ -233,7 +233,8 @@ class Cluster:
         if len({row.position for row in balances}) == 1:
             assert sum(int(row.value) for row in balances) == len(accounts) * self.shape.opening_balance
         journal = self.home / "journal"
-        run(auditor, ["audit", "--dir", self.dir, "--export", journal], check=True)
+        run(auditor, ["audit", "--dir", self.dir, "--export", journal, *(["--timeout", last_read_s + 30] if last_read_s else [])],
+            check=True)
         flags = [] if "history" in self._flags else ["--whole-journal"]
         check_records(journal, sorted(self.home.glob("*.record")), *flags)
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from .processes import families
 from .programs import KEELHOLD
+from .trace import Row
 from .waiting import PATIENCE_S
 
 # How far the trace is written ahead of the clock: a load goes on for about this long after it is told to end.
@@ -25,6 +26,7 @@ class Load:
         self.record = Path(f"{name}.record")
         self._log = Path(f"{name}.log")
         self._ending = threading.Event()
+        self._last_read_s = 0
         with self._log.open("w") as log:
             self._bench = subprocess.Popen(
                 [program, "bench", "--dir", directory, "--trace", "-", "--record", self.record, "--json"],
@@ -41,16 +43,19 @@ class Load:
                 if early_s > 0:
                     trace.flush()
                     if self._ending.wait(early_s + 0.02):
-                        return
+                        break
                 elif self._ending.is_set() and row.at_us / 1e6 > LOOKAHEAD_S:
-                    return  # a heavy load fills the pipe, and so is never early
+                    break  # a heavy load fills the pipe, and so is never early
                 trace.write(row.line())
+            if self._last_read_s:
+                trace.write(Row(row.at_us + self._last_read_s * 10**6, 0, "balance", 0).line())
 
     def processes(self):
         return families([self._bench.pid])
 
-    def finish(self, all_answered=True):
-        """Ends the trace and returns bench's report."""
+    def finish(self, all_answered=True, last_read_s=0):
+        """Ends the trace and returns bench's report. It waits 30 s for answers, after one more read if that is given a time."""
+        self._last_read_s = last_read_s
         self._ending.set()
         return self.wait(all_answered)
 
