@@ -2,6 +2,18 @@
 
 **Open.** The soak has not been run whole since format 1.
 
+## At 0.4.0
+[The last check](../checking-0-4-0.md) lists what ran and what did not, and has two runs of nine seats that failed on their waits. `test_storm[light-7-hostile]` failed on four shared cores, and passed at 9afae067 on eight of its own.
+These four of GoogleTest's soak cases failed at f5cdb4db, and have not been mended:
+
+| Test | Why it fails |
+|---|---|
+| All three of `SoakCrowdedSeats.*` | They make two or three of four seats' doors hostile, and at once want every gateway answered within 2 s. Since [lateness causes no dials](../no-dials-for-lateness.md), each seat beyond f may cost a minute (P21). So 941 or 2,943 of 6,000 gateways wait: about the sixth or the half whose two doors are both hostile |
+| `SoakRestoredSeeds.AnAlarmNamesRecoverWhenOnlyOneSeatIsInTheLatestEpoch` | Its seed no longer shows [R1231](r1231-no-alarm-names-recover.md), which nobody has fixed. It needs another seed |
+
+[A patch](../alternatives/crowded-seats-find-a-door-first.patch) gives the gateways that minute first, and keeps the limit of 2 s. They found a door within 56 s beside two hostile seats, and within 110 s beside three, and one seat then carried the peak in both its tests.
+With two honest seats, **2 of 6,000 gateways still waited over 2 s,** which was not traced. The patch is not applied, since it asks less than the tests do, and nobody else has read it. Each test then takes about 8 minutes on a crowded core.
+
 ## The five that had never passed, and `hostile_doors`
 Each ran once, unchanged but for the last, at about 3c28ba84, with one compilation. The machine's load was 130 to 240.
 

@@ -503,7 +503,7 @@ class Run:
             return False
         if args.clearing:
             self.house = self.House(self, args.seed, args.institutions, self.serve_new_member, bool(args.routed))
-        self.zero = int(time.time()) + 20  # time for bench to connect
+        self.zero = int(time.time()) + 20 + args.gateways * (self.f - 1) // 400  # time for bench to connect to f+1 seats
         load = ["--rate", args.rate, "--seconds", args.seconds, "--gateways", args.gateways]
         load += ["--surge-rate", args.surge, "--surge-from", SURGE_S.start, "--surge-seconds", len(SURGE_S)] * bool(args.surge)
         self.trace = args.trace_command and subprocess.Popen(shlex.split(args.trace_command), stdout=subprocess.PIPE)
