@@ -47,6 +47,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [The national run](national-run.md)
 - [One job for a class, and a compile error for a new kind](one-job-a-class.md)
 - [Races in the tests of real processes](races-in-the-tests.md)
+- [Releasing 0.4.0](releasing-0-4-0.md)
 - [Reviewing until nothing is found](reviewing-until-nothing-is-found.md)
 - [The simulator judges keys, and its callers retry](simulating-keys.md)
 - [The simulator, and what it found](simulator.md)
