@@ -22,7 +22,7 @@ Each cluster then ran at version 3 and 300 requests a second, while every seat w
 
 Six seats never start `clang-safe-stack` or `gcc-wrapping`, which is why eight ran too. In `status`, the new names overflow the column `VARIANT`. That is not mended.
 
-`make package` gave `keelhold_0.4.0_amd64.deb`, with all eight: 181 MB, and 741 MB installed. Built again from the released code, it was installed in the root below, where six seats paid a transfer and passed an audit. It was not booted under systemd.
+`make package` gave `keelhold_0.4.0_amd64.deb`, with all eight: 181 MB, and 741 MB installed. Built again from 320003c9, it was installed in the root below, where six seats paid a transfer and passed an audit. It was not booted under systemd.
 CMake, both clients and the package say 0.4.0. The OpenAPI file says `1`, which is the version of its paths, and does not follow releases.
 
 ## From 7164d066, under load
