@@ -32,7 +32,7 @@ Small tests on a busy machine:
 | Checkpoints | 0 | 9 |
 | All of these | 68 | 155 |
 
-[The manual](../docs/internals/cost.md) divides the second column further.
+[The last section](#by-thread) divides the second column further.
 
 ## One change at a time, at peak
 The first pool of threads slept 250 microseconds between turns, and filled a thread to 35%.
@@ -179,3 +179,22 @@ Other shapes at 30,000 a second, at commit cfc8a8a, one run each:
 | Every seat rebuilt every 20 s | 10 | 20 | |
 | 20 million accounts | 9 | 17 | 497 MB for a replica |
 | 60,000 gateways, 10 replicas | 41 | 105 | The host was contended |
+
+## By thread
+Microseconds of a virtual processor for each call of the built-in workload, at 150,000 a second, summed over the gateway and all four seats. Canaries are included.
+They are from 4 s of `perf record` during `keelhold bench --rate 150000`, on a quiet 32-core AMD EPYC.
+
+| Threads | In all | Ed25519 | The kernel, with waking | TLS | SHA-256 | The rest |
+|---|---|---|---|---|---|---|
+| Gateway, with the load generator's own books | 73 | 21 | 21 | 6 | 2 | 23 |
+| Door | 30 | | 14 | 5 | 1 | 10 |
+| Ordering | 14 | 1 | 4 | 1 | 1 | 7 |
+| Execution | 13 | | 1 | | 3 | 9 |
+| Vaults | 13 | | 2 | | | 11, with hashing |
+| Checkpoints | 9 | | 1 | | 1 | 7 |
+| Log | 3 | | 2 | | 1 | |
+
+- Nobody checks a gateway's signature unless a tag fails ([why](who-checks-a-signature.md)).
+- Much is paid for each block or each wake-up, so a request costs twice as much at 30,000 a second.
+- The rest is mostly cache misses: with 12,000 connections, nothing of one is still in the cache when it is next used.
+- **For single requests the limit is the machine:** no one thread is full. In large batches the limit is each replica's execution, at about 1.3 us a transfer.

@@ -2,7 +2,7 @@
 
 Topic: Checking and measuring
 
-[Performance](../docs/performance.md) sums these up. They are from three virtual machines with 32 AMD EPYC cores. No run was dropped. Each line is `bench/measure.py CASE --runs 1`.
+[The last section](#the-summary-beside-release-010) sums these up. They are from three virtual machines with 32 AMD EPYC cores. No run was dropped. Each line is `bench/measure.py CASE --runs 1`.
 
 ## Choices
 There were 45 minutes of machine time for the final commit, and one pass over all rows takes about 25. So only the six main cases have three alternating runs, and most others one, without 0.1.0 beside them.
@@ -132,3 +132,96 @@ rate/4:60k p50=11.8 p99=32 max=124 unknown=0 per_s=59963 deposed=0 cores=19.7 st
 4:silent 8.57 14.7 15 85.3 0 0 10.9 0 145
 7:silent 13.4 33.3 33.8 114 0 0 18.5 0 261
 ```
+
+## The summary, beside release 0.1.0
+The page on performance had these tables until release 0.4.0. "Now" is fb04164a. Misses are bold, the worst of three runs is in brackets, and † marks runs whose journal was not audited.
+
+### Latency
+At peak, through rebuilds. A flood is `flood` for 0.1.0, and now the stronger `flood-carefully` ([attacks](../docs/internals/attacks.md)).
+
+| p99 | 0.1.0 | Now | Ratio | Target |
+|---|---|---|---|---|
+| 4 seats | 23.0 (26.9) | 14.3 (16.3) | **0.62** | 0.5 |
+| One silent | 30.7 (35.8) | 33.8 (50.7) | **1.10** | 0.5 |
+| One flooding | 56.8 (118) | 26.1 (27.9) | **0.46** | 0.4 |
+| 7 seats | 64.0 (82.9) | 26.6 (860) | 0.42 | 0.5 |
+| Two silent | 75.8 (81.9) | 78.8 (223) | **1.04** | 0.5 |
+| Two flooding | 315 (1,016) | 180 (219) | **0.57** | 0.25 |
+
+**The host was busy, so these ratios are rough.** It withheld 1 to 4.6 cores in 16 of the 36 runs. Those include all three of 0.1.0 at seven seats, which flatters that ratio, and five of the six with silent seats now.
+Two more runs of each silent case on a quieter host, without 0.1.0 beside them, gave 14.7 and 26.9 at four seats, and 33.3 and 47.6 at seven.
+
+| | 0.1.0 | Now | Target |
+|---|---|---|---|
+| Of all those runs under attack: the worst gateway's p99; the longest wait | 1,180; 2,029 | **459; 561** | 100; 250 |
+| Leaders deposed in those 12 runs, honest or not | 22 | **1** | no honest one |
+| Leaders deposed at peak with no attacker, in 5 minutes of short runs | | 0 | 0 in 10 minutes |
+| p99 at 700 requests a second | 9.5 | **8.3** | ratio 0.5 |
+| p50 with 20 ms between seats, without rebuilds | 79.9 | **69.6** | ratio 0.8 |
+| p99 at 13 seats | | not measured | ratio 0.35 |
+
+### Capacity
+The first three rows are through rebuilds. The highest rates were only bracketed.
+
+| | 0.1.0 | Now | Target |
+|---|---|---|---|
+| Highest rate with a p99 of 50, at 4 seats | 60,000 has a p99 of 44 | **60,000 has 32, and 75,000 has 55** | 150,000 |
+| At 7 seats | | **45,000 has 59** | 90,000 |
+| Cores of the whole machine: at peak; at 700 a second | 17.1 (17.7); 7.6 | **11.5 (12.6); 7.1** | ratios 0.6; 0.45 |
+| Written to disk at peak, with three doors a seat | 137 MB/s | **117** | ratio 0.45 |
+| p99 at 120,000 a second, when 12 gateways send over half | | 37 | 50 |
+| p99 with 60,000 gateways of 1,000 members; with 6,000 | | 16.9; 12.4 | 1.5 times |
+| 100 million accounts, for 60 s: p99; a replica's memory; a successor's start to its first vote † | | 13.3; 3.2 GB; 21 s | 30; 8 GB; 60 s |
+| p99 of single payments beside a payout of 400,000 a second † | | 37, **but the payout gets 330,000** | 100 |
+| Offered 400,000 a second for 30 s † | | Settles 197,000 a second, and 153,000 in the worst. Clears in 23 s, at 272,000. Deposes 9 leaders | 90% of [its capacity, about 160,000](overload.md) |
+| Peak with 30 ms and 1% loss between seats | | All of it, **p99 754** | p99 700 |
+
+### HTTP and clearing †
+The first five rows are of one `keelhold gateway` over plain HTTP, for 4 s, with no other load.
+
+| | Now | Target |
+|---|---|---|
+| p50 and p99 at 1,000 a second; the same without HTTP | 5.4 and 7.7; 4.6 and 7.2 | 1.2 times |
+| Single transfers a second; retried | 42,300; 20,600 | 40,000; none |
+| Transfers a second in batches; in retried batches | 416,000; 317,000 | 250,000; 100,000 |
+| From a gateway's death to an answer at a running sibling | 8.5 | 1,000 |
+| Events a second, catching up on a feed | 144,000 | 100,000 |
+| From a payment's answer to the payee's event, p99, at peak through rebuilds, with every member following | **1,589** | 200 |
+| p99 in that run, with a tenth of payments as holds; with no feed or holds | 15.0; 14.7 | 10% more |
+| At peak with 1,000 members, the slowest of five: a stop order; closing a window | 35; 52 | 1,000 each |
+
+### History †
+| | Now | Target |
+|---|---|---|
+| Bytes that a seat writes in a period for old history | None, which `test_history_size.py` asserts | none |
+| With 30 MB and with 3 GB of history, through rebuilds: p99; a replica's memory | **14.6 and 34.8; 300 and 356 MB** | within 10% |
+| The same: processes; time to a first vote | 147 and 3.6 s in both | within 10% |
+| Bytes stored for an entry of 147 | 55.6 | half |
+| Reads of the store among 3 x 10^12 entries, with nothing cached: a receipt; an old verdict | 5; 9, counted in a unit test's sparse tree | 10 |
+| An emptied store of 1.5 GB refills, at peak | 240 MB/s | 150 |
+
+### Beside the first version, PostgreSQL and etcd
+Each was offered the peak three times, in turn with 0.1.0, on another machine of the same kind. Keelhold ran through rebuilds.
+PostgreSQL and etcd ran for 10 s with neither TLS nor signatures, and fell behind. [They promise other things](../docs/internals/benchmarks.md#postgresql-and-etcd).
+
+| | Answers a second | p99 |
+|---|---|---|
+| Keelhold 0.1.0 | all | 20.0 (20.5) |
+| Keelhold's first version, 4177454 | all | 373 (385) |
+| PostgreSQL 15, with a synchronous standby | 27,000 (26,700) | 954 (1,032) |
+| etcd 3.4, three members | 2,890 (2,880) | 8,943 (8,947) |
+
+### The roofline, and what limits each miss
+A hop between two processes takes 35 us, making and checking a signature 21 and 58 us, and a sync by four seats on one disk 0.4 ms (0.8 at p99).
+Summed along the shortest path, without witnesses, they give a p99 of 3.4, 5 and 9 ms at 4, 7 and 13 seats. A request needs at least 68 us of processor time, and [takes 155](../docs/internals/cost.md).
+
+| Miss | Limit |
+|---|---|
+| p99 with no attacker | The shared disk needs [slots of 3 or 4 ms](the-ordering-path.md), and [rebuilds](the-tail-of-rebuilds.md) add to the tail |
+| Silent seats | Every other seat is then in each quorum, so any one's wait for a core or a sync delays all |
+| Floods | [The careful flood](the-careful-flood.md). Attackers share the machine here, and `exhaust-processors`, which takes its cores, does more harm still |
+| Highest rates, cores and the payout | [Processor time](cost-of-a-transfer.md), of which the load generator takes nearly half. At 700 a second nearly all cost is for each block |
+| Disk | [Logs and witnesses](large-state.md#who-writes-what), whose every sync writes a whole page |
+| Distance and loss | [The delays of a commit](the-ordering-path.md), and [one TCP stream for each lane](lossy-links.md) |
+| The feed's delay | [A query that was lost with its replica](followers-through-a-handover.md), which is fixed since |
+| 3 GB of history | [Not traced](#two-surprises) |
