@@ -64,6 +64,7 @@ TARGETS = {
         "gateways": trial("--seconds 15 --doors 3 --gateways 60000 --institutions 1000 --check"),
         "gateways-rebuilt": trial(f"{REBUILDS} --gateways 60000 --institutions 1000 --check", COLUMNS, 180),
         "few-large": trial("--seconds 10 --rate 120000 --bench-flag=--traffic=few-large --check"),
+        "batches": trial("--seconds 5 --rate 800000 --batch 500 --gateways 400"),
         "payout": trial("--seconds 10 --bench-flag=--payout-rate=400000", LOAD | {"singles_p99": "kinds.transfer.p99_ms"}),
         # Long enough for the seats to write a checkpoint.
         "accounts": trial("--seconds 145 --accounts 100000000 --at 75 rebuild:follower", STATE, 300),
