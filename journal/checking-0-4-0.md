@@ -8,13 +8,14 @@ Reading the promises found one wrong answer, [W2020](bugs/w2020-a-call-refused-f
 
 ## After the last fixes, at 9afae067
 Each run is [`banks.py`](../tests/faults/banks.py), once, with seed 1, under version 3 of the ledger. f seats were hostile throughout. The spare seats had compilations of their own.
-Only the fix of [W2050](bugs/w2050-a-return-goes-to-the-wrong-member.md) came later, and no run has NACHA returns.
+Two fixes to NACHA returns came later ([W2050](bugs/w2050-a-return-goes-to-the-wrong-member.md)). No run has such returns.
 
 | Seats | Requests a second; cores | Faults | Entries | Longest wait with at most f+k seats hit | Result |
 |---|---|---|---|---|---|
 | 4 | 500; 4 | The usual ones, with 60 power cuts of hosts | 188,672 | 0.6 s | Passed |
 | 7 | 500; 8 | The leader's seat hostile. Lost sites, a spoiled disk, 246 power cuts of hosts | 201,222 | 0.8 s | Passed |
 | 8 | 500; 8 | A site of two lost beside the hostile seat, in each of 7 rounds | 219,335 | 1.0 s | Passed |
+| 9 | 500; 12 | Sites lost beside two hostile seats, kills and partitions, with 543 power cuts of hosts | 225,894 | 0.8 s | Passed |
 | 4 | 30,000; 16 | The usual ones. Every round hit more than f seats | 4,189,222 | 2.9 s | Passed |
 | 4 | 30,000; 16 | The leader's seat hostile. Ordered rebuilds, and faults of gateways | 3,094,056 | 9.3 s, against a limit of 10 | Passed |
 | 7 | 15,000; 16 | The same | 1,744,968 | 1.8 s | Passed |
@@ -22,7 +23,7 @@ Only the fix of [W2050](bugs/w2050-a-return-goes-to-the-wrong-member.md) came la
 | 9 | 6,000; 16 | The same, and once eight, with 144 | 768,656 | **19.0 s** | **Failed** on that wait. Every row was answered |
 
 From 6,000 a second up there were 6,000 gateways and 2 million accounts. Seven and nine seats did not run at peak: at half of it, seven kept 16 cores 85% busy, and nine filled them.
-`test_storm[light-7-hostile]` also passed, for the first time, on eight cores of its own.
+`test_storm[light-7-hostile]` also passed, for the first time, on eight cores of its own. So did the simulator's seeds 5001 to 5264, and 1001 to 1360 of `--restores`.
 
 ### The two failures
 - **At 15,000 a second,** the outages left 665,000 rows waiting, and the cores were full. The backlog was still shrinking when `bench` gave up. The rest belonged to 158 gateways, and some of it was two minutes old.
@@ -44,8 +45,8 @@ A twelfth, which took the right away from one admission, went unnoticed, probabl
 | P29, P30, P33 to P36, P105 | Every seat was rebuilt and whole at the end, with all of history and no stray alarm |
 | P40 to P48, P67, P68, P101 | Members at gateways that were killed, emptied, restored and run twice |
 | P78 to P88, P121 | Followers, traders and payrolls |
-| P123, P138 | 7,621 payments by routing number under changing rights and limits, and 2,123 refusals |
-| P124 to P126, P135, P137 | 768 posts of NACHA files, 564 windows as files and as statements, and 3,861 searches |
+| P123, P138 | 8,623 payments by routing number under changing rights and limits, and 2,511 refusals |
+| P124 to P126, P135, P137 | 880 posts of NACHA files, 652 windows as files and as statements, and 4,418 searches |
 
 They do not show clocks, overload, full disks, upgrades, recoveries, fresh hosts, changes of officers or addresses, the default period, or the bounds on leaders and on copies (P131 to P133). Only their own tests hold those.
 
