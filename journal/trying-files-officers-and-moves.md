@@ -28,7 +28,6 @@ Every return to a bank that is no member now needs a search too. To read 30 days
 
 ## Not mended, and without a test
 - Under a delegation, `admin` and `audit` of 0.3.2 say "no open door was found", which misleads. That is the old program's message, so only the changelog and the guide can warn of it.
-- A return to a former routing number still goes to the rest if its trace number does not begin with that, or if its batch is dated after its payment.
 
 ## A test that lost a race
 The test of a key in an HSM gave the signer the message and then a line end, through a pipe, and expected a wrong signature. But `pkcs11-tool` signs whatever its first read returns, so once in a while the signature was right. The longer message now goes through a file.
