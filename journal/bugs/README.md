@@ -24,6 +24,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S1970: A spare door that feigns a short wait can win a new gateway's first race](s1970-a-false-usual-wait-wins-a-race.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
+- [W2050: A NACHA return goes to the wrong member after a routing number has changed](w2050-a-return-goes-to-the-wrong-member.md)
 
 ## Ordering
 - [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md)
@@ -373,7 +374,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W1941: A NACHA return goes to another originator](w1941-a-nacha-return-goes-to-another-originator.md)
 - [W1942: Without the envelope key, a NACHA return goes to the rest](w1942-a-return-without-its-envelope-key-goes-to-the-rest.md)
 - [W1943: A final statement changes after `set-time`](w1943-a-final-statement-changes-after-set-time.md)
-- [W2050: A NACHA return goes to the wrong member after a routing number has changed](w2050-a-return-goes-to-the-wrong-member.md)
 
 ## Audits
 - [G922: An audit never ends while accounts are opened](g922-an-audit-never-ends-while-accounts-are-opened.md)
