@@ -67,7 +67,7 @@ A lost race now frees its door's requests at once, which hid the survivor. It ta
 - About 1,500 older mutants, the two above, and every search of seeds for a mutant.
 - All other seeds, so far fewer than 10,000. `--spares --restores`, `--day`, and `spec/check --deep`.
 - The other 35 older cases of `test_faults.py`, with all of `deployed.py` and `disaster.py`; seven of the eight storms; and the soak's 261 other tests of real processes.
-  Among those is W920's, which needs a build of 2f7ca2cf.
+  Among those is W920's, which needs a build of 2f7ca2cf. [It passed later](releasing-0-4-0.md#on-the-final-code-ba11cde4).
 
 ## What went wrong in checking
 - We first gave a storm of seven seats and a second run four cores between them. That starved both, and showed nothing new.

@@ -57,3 +57,13 @@ The cause is inferred, since no run had its cores to itself. Whether this upgrad
 **`make test` was not completed there.** It was stopped after 88 of the 543 steps that build the tests, and had run none.
 
 The cache missed everything until the root had the machine's `LANG`, which ccache hashes. A test that is given its checkout's path in a definition always misses.
+
+## On the final code: ba11cde4
+Each of these ran once.
+
+| Check | Result |
+|---|---|
+| `.ci/run` in a fresh clone, on 32 cores, with most of the compiler's cache and two fifths of the lint's | Passed, in 38 minutes |
+| The rolling upgrade from 7164d066, beside the other tests of real processes | Passed. The longest waits of the old `bench`, the new one and HTTP were 0.20, 0.08 and 0.16 s. So the seconds above do not show once the machine has cores to spare |
+| The soak test of [W920](bugs/w920-a-young-ledgers-upgrade-fills-a-mount-point.md), with a build of 2f7ca2cf | Passed |
+| The 18 scripts that had reproduced the wrong answers and failures of 0.3.2 | None shows its fault |
