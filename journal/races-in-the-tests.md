@@ -20,6 +20,9 @@ Both of those tests were new or changed in this release. Reading about 2,400 lin
 When six tests of buckets ran at once on those cores, radosgw itself timed out. The three tests of a failing service then found no whole store within two minutes, in both rounds, and the roaming attack left statements unanswered ([R282](bugs/r282-statements-starve-on-buckets.md)).
 CI spreads them out, and keeps about half of its cores idle. We changed none of them, so they can still fail on a starved machine.
 
+`test_two_seats_of_four_are_lost_and_then_three` failed once, on a full machine. Its kill fell between an agent's making a host's first `disks` folder and putting anything in it, and `recover` then took the empty folder for a volume that is not mounted.
+That refusal is safe and says what to do, but it is false, so the test stays as it is. The agent should make the folder under another name, and rename it once it has its lock file. That is not done.
+
 ## What we rejected
 | Option | Why not |
 |---|---|

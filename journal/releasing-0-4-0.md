@@ -66,4 +66,5 @@ Each of these ran once.
 | `.ci/run` in a fresh clone, on 32 cores, with most of the compiler's cache and two fifths of the lint's | Passed, in 38 minutes |
 | The rolling upgrade from 7164d066, beside the other tests of real processes | Passed. The longest waits of the old `bench`, the new one and HTTP were 0.20, 0.08 and 0.16 s. So the seconds above do not show once the machine has cores to spare |
 | The soak test of [W920](bugs/w920-a-young-ledgers-upgrade-fills-a-mount-point.md), with a build of 2f7ca2cf | Passed |
+| `make test` in a new clean root, made as above | **Failed** for lack of `xz` and `strace`, which `make` did not install, and by [a race](races-in-the-tests.md#what-is-left). With those two in its list of packages, it passed there, in four minutes after the build |
 | The 18 scripts that had reproduced the wrong answers and failures of 0.3.2 | None shows its fault |
