@@ -214,7 +214,7 @@ class Command {
   Expected<> operator()(tail::Version& raised) {
     if (!number(raised.version == state_.version + 1)) return {};
     state_.version = raised.version;
-    if (raised.version <= 3) return {};
+    if (raised.version <= 4) return {};
     return failure("it raises the ledger to version {}, which takes a later release to audit",
                    raised.version);
   }

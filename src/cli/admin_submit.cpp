@@ -107,7 +107,8 @@ std::string describe_invalid(const SettleWindow& settle) {
 }
 
 std::string describe_invalid(const RaiseVersion& raise) {
-  return fmt::format("{} is not the ledger's next version", raise.version);
+  return fmt::format("{} is not the ledger's next version. `keelhold status` shows the present one: raise it by one at a time",
+                     raise.version);
 }
 
 std::string describe_invalid(const SetTime& /*set*/) {
@@ -197,6 +198,21 @@ Expected<> report(const NumberedMotion& order, const order_outcome::Executed& ex
   return {};
 }
 
+// True only if the ledger has come so far. A version never falls, and f+1 seats' word proves one.
+bool has_reached(LedgerVersion version, const Cluster& cluster, const AdminOptions& options) {
+  if (version <= cluster.opening_version()) return true;
+  const auto surveyor = Surveyor::open(ClusterDirectory(options.directory));
+  if (!surveyor) return false;
+  const Survey survey = surveyor->survey(3s);
+  return version <= ledger_of(survey.thresholds, survey.seats).value_or(LedgerReport{}).version;
+}
+
+Expected<> report_reached(LedgerVersion version, Position position, Output& output) {
+  note_outcome(Disposition::already, position, output);
+  output.say("The ledger has reached version {} already, so the order changed nothing.", version);
+  return {};
+}
+
 // The order stands whatever becomes of this.
 void warn_of_caps(const NumberedMotion& order, OperatorDesk& desk, Output& output) {
   const auto* settle = std::get_if<SettleWindow>(&order.action);
@@ -254,6 +270,10 @@ Expected<> submit_order(const Cluster& cluster, const Motion& motion, const Admi
                        "serial {} went to another order, so this one did nothing: propose it again", serial);
                  },
                  [&](const Executed& executed) {
+                   const auto* raise = std::get_if<RaiseVersion>(&order.action);
+                   if (raise != nullptr && executed.result.verdict != Verdict::ok &&
+                       has_reached(raise->version, cluster, options))
+                     return report_reached(raise->version, executed.result.position, output);
                    return report(order, executed, output).map([&] { warn_of_caps(order, desk, output); });
                  }},
       desk.execute(motion.request(), [&] { return check_order(cluster, order, options, desk, output); }));
@@ -412,8 +432,8 @@ std::optional<MemberId> member_named_by(const NumberedAction& action) {
 }
 
 // Nothing takes a version back, and every replica that cannot run it stops.
-Expected<> check_version(LedgerVersion version, const AdminOptions& options) {
-  if (version <= first_ledger_version) return {};
+Expected<> check_version(LedgerVersion version, const Cluster& cluster, const AdminOptions& options) {
+  if (has_reached(version, cluster, options)) return {};
   if (version <= newest_ledger_version) {
     const auto surveyor = Surveyor::open(ClusterDirectory(options.directory));
     if (!surveyor)
@@ -455,7 +475,7 @@ void add_ignored_seats(CLI::App& command, std::vector<Seat>& seats) {
 Expected<> check_order(const Cluster& cluster, const NumberedMotion& order, const AdminOptions& options,
                        OperatorDesk& desk, Output& output) {
   if (const auto* raise = std::get_if<RaiseVersion>(&order.action))
-    return check_version(raise->version, options);
+    return check_version(raise->version, cluster, options);
   KEELHOLD_TRY(check_later_order(order.action, desk));
   const auto* add = std::get_if<AddMember>(&order.action);
   const auto member = member_named_by(order.action);

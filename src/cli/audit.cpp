@@ -43,10 +43,10 @@ struct Options {
 // The file of --export. If the audit fails, it ends before the entry that is wrong.
 class Export {
  public:
-  explicit Export(const Options& options)
+  Export(const Options& options, LedgerVersion opening_version)
       : path_(options.export_file), scope_(options.scope), file_(path_, std::ios::binary) {
     if (!options.has_every_type && !scope_.member && !scope_.window) return;
-    detailed_.emplace(scope_);
+    detailed_.emplace(scope_, opening_version);
     file_ << DetailedExport::header;
   }
 
@@ -272,7 +272,7 @@ Expected<> run_audit(const Options& options, Output& output) {
                                                                  weakly_canonical(options.state_file, none))
       return failure("--export would write over the file of --state");
     KEELHOLD_TRY(make_private_file(options.export_file));
-    KEELHOLD_TRY(rows.emplace(options).check());
+    KEELHOLD_TRY(rows.emplace(options, cluster->opening_version()).check());
   }
   std::ofstream new_copy;
   KEELHOLD_TRY(open_new_copy(options.new_copy_file, new_copy));

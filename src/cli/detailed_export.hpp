@@ -19,7 +19,8 @@ class DetailedExport {
       "position,time,window,sequence,type,outcome,member,gateway,id,debit,credit,amount,debit_member,"
       "credit_member,net,related,details,reference,end_to_end_id,remittance\n";
 
-  explicit DetailedExport(const ExportScope& scope) : scope_(scope) {}
+  explicit DetailedExport(const ExportScope& scope, LedgerVersion opening_version = first_ledger_version)
+      : scope_(scope), opening_version_(opening_version) {}
 
   // For a replay that does not begin with the journal.
   void resume_in(WindowNumber open_window) { open_window_ = open_window; }
@@ -28,6 +29,7 @@ class DetailedExport {
 
  private:
   ExportScope scope_;
+  LedgerVersion opening_version_;
   WindowNumber open_window_ = 1;
 };
 

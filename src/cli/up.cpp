@@ -22,6 +22,7 @@ struct UpOptions {
   std::optional<u32> institutions;
   std::optional<Amount> opening_balance;
   std::optional<unsigned> segment_bits;
+  std::optional<LedgerVersion> ledger_version;
   std::optional<std::string> history;
   std::optional<std::string> rebuild_period;
   std::optional<std::string> scrub_rate;
@@ -80,6 +81,7 @@ Expected<ClusterPlan> apply(const UpOptions& options, ClusterPlan plan) {
              options.opening_balance.value_or(opening.balance)};
   if (opening.accounts == 0) return failure("--accounts: there must be at least one account");
   plan.segment_bits = options.segment_bits.value_or(plan.segment_bits);
+  plan.ledger_version = options.ledger_version.value_or(plan.ledger_version);
   plan.kill_first = options.kill_first.value_or(plan.kill_first);
   plan.drill = plan.drill || options.drill;
   plan.allow_no_sandbox = plan.allow_no_sandbox || options.allow_no_sandbox;
@@ -102,6 +104,7 @@ Expected<> check_unchanged(const ClusterPlan& made, const ClusterPlan& asked) {
       {"--institutions", made.opening.institutions, asked.opening.institutions},
       {"--opening-balance", made.opening.balance, asked.opening.balance},
       {"--segment-bits", made.segment_bits, asked.segment_bits},
+      {"--ledger-version", made.ledger_version, asked.ledger_version},
       {"--history", made.history_bytes, asked.history_bytes}};
   for (const auto& [flag, was, is] : fixed) {
     if (was == is) continue;
@@ -133,10 +136,15 @@ Expected<> approve(const std::filesystem::path& images, const ClusterDirectory& 
 }
 
 Expected<ClusterPlan> reopen(const UpOptions& options, const ClusterDirectory& directory) {
-  const auto made = load_plan(directory.plan());
+  auto made = load_plan(directory.plan());
   KEELHOLD_TRY(made);
   if (!made->one_machine)
     return failure("this cluster is deployed on many machines: see docs/operator/installing.md");
+  if (options.ledger_version) {
+    const auto cluster = load_cluster(directory.genesis());
+    KEELHOLD_TRY(cluster);
+    made->ledger_version = cluster->opening_version();
+  }
   auto plan = apply(options, *made);
   KEELHOLD_TRY(plan);
   KEELHOLD_TRY(check_unchanged(*made, *plan));
@@ -230,6 +238,10 @@ Action up_command(CLI::App& command) {
                      "Journal that each vault proves again in a second (20MB)");
   command.add_option("--segment-bits", options->segment_bits, "A segment has 2^this entries (16)")
       ->check(CLI::Range(4, 18));
+  // See ClusterPlan::ledger_version.
+  add_number(command, "--ledger-version", options->ledger_version,
+             "The rules that the ledger opens with (the newest)")
+      ->check(CLI::Range(first_ledger_version, newest_ledger_version));
   // Gets an intruder out a second or two sooner. Off, because the seat is empty meanwhile; turn it on only to
   // compare. The figures are at WardenSettings::kill_first, and in journal/successor-first.md.
   command.add_flag("--kill-first,!--successor-first", options->kill_first,

@@ -124,7 +124,8 @@ SeatCharter charter_of(const WardenConfig& config, const PublicKey& warden) {
 Genesis draft_genesis(const ClusterPlan& plan, const Thresholds& thresholds, const PlanKeys& keys, const std::vector<WardenConfig>& seats,
                       const Ancestor* ancestor) {
   Genesis genesis{.faults = StatedFaults::of(thresholds),
- .operators = keys.operators,
+                  .version = {plan.ledger_version},
+                  .operators = keys.operators,
                   .operator_threshold = plan.operator_threshold,
                   .opening = plan.opening,
                   .max_lease = Schedule::promise,
@@ -136,6 +137,7 @@ Genesis draft_genesis(const ClusterPlan& plan, const Thresholds& thresholds, con
                                                       : sha256({encode(keys.gateways)}),
                   .clerk = keys.clerk};
   if (ancestor != nullptr) {
+    genesis.version = ancestor->cluster.genesis().version;
     genesis.descent = ancestor->descent;
     genesis.invented = ancestor->cluster.genesis().invented;
   } else if (plan.history_bytes > 0) {
@@ -219,6 +221,8 @@ Expected<> check_plan(const ClusterPlan& plan) {
     return failure("a cluster opens with at most {} gateways", limits::gateways);
   if (plan.operators > most_operators) return failure("a cluster has at most {} operators", most_operators);
   if (plan.segment_bits < 4 || plan.segment_bits > 18) return failure("segment_bits must be 4 to 18");
+  if (plan.ledger_version < first_ledger_version || plan.ledger_version > newest_ledger_version)
+    return failure("ledger_version must be {} to {}", first_ledger_version, newest_ledger_version);
   const auto lacks_doors = [](const SeatPlan& seat) { return seat.door_hosts.empty(); };
   if (plan.doors > 0 && std::ranges::all_of(plan.seats, lacks_doors)) return failure("doors need door_hosts");
   const auto lacks_vault = [](const SeatPlan& seat) { return seat.vault_hosts.empty(); };

@@ -30,7 +30,7 @@ bool have_same_operators(const Genesis& one, const Genesis& other) {
 bool carries_on(const Genesis& genesis, const Cluster& known) {
   // What every replay of the journal starts from.
   const auto lasting = [](const Genesis& one) {
-    return std::tie(one.opening, one.gateway_keys, one.invented, one.segment_bits);
+    return std::tie(one.version, one.opening, one.gateway_keys, one.invented, one.segment_bits);
   };
   // The findings are read with the new cluster's f, so that must be the f by which they were made.
   if (genesis.seats.size() != known.seats()) return false;

@@ -454,8 +454,8 @@ Lines describe(const Descent& descent, const Thresholds& thresholds) {
 }
 
 Lines describe(const Cluster& cluster) {
-  const auto& [salt, faults, seats, operators, operator_threshold, opening, max_lease, min_handover_gap, segment_bits,
-               checkpoint_blocks, checkpoint_operations, gateway_keys, clerk, descent, invented] =
+  const auto& [salt, faults, version, seats, operators, operator_threshold, opening, max_lease, min_handover_gap,
+               segment_bits, checkpoint_blocks, checkpoint_operations, gateway_keys, clerk, descent, invented] =
       cluster.genesis();
   const auto& [accounts, gateways, institutions, balance] = opening;
   Lines lines;
@@ -474,6 +474,7 @@ Lines describe(const Cluster& cluster) {
       u64{1} << segment_bits, checkpoint_blocks, checkpoint_operations);
   add(lines, "The ledger opened with {} accounts of {} institutions, each holding {}.", accounts,
       institutions, balance);
+  add(lines, "It opened at version {} of its rules.", version.number);
   add(lines, "It opened with {} gateways, whose gateway-public-keys has sha256sum {}.", gateways,
       to_hex(gateway_keys));
   append(lines, invented ? describe(*invented, cluster) : Lines{"Its journal began empty."});

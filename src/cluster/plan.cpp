@@ -73,6 +73,7 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   read("segment_bits", plan.segment_bits);
   read("door_bays", plan.door_bays);
   read("doors", plan.doors);
+  read("ledger_version", plan.ledger_version);
   if (table->has("faults")) plan.faults = table->number<u16>("faults", 0);
   for (const char* key : retired_settings) table->size(key, 0);
   plan.history_bytes = table->size("history", 0);

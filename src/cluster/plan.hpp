@@ -73,6 +73,11 @@ struct ClusterPlan {
   // How many seats may be hostile. Without it, the most that fit. It is fixed for a cluster's life.
   std::optional<u16> faults;
 
+  // Lets members' programs of 0.4.0 and before read a new cluster's genesis file, if it is 2. Off, because older
+  // rules have holes; set it only for such members, and raise the version before anybody pays. The genesis
+  // file records it, so a stored plan does not. See journal/founding-at-the-newest-version.md.
+  LedgerVersion ledger_version = newest_ledger_version;
+
   Expected<Thresholds> thresholds() const { return Thresholds::of(seats.size(), faults); }
 };
 

@@ -22,7 +22,7 @@ using WindowNumber = u64;    // of a settlement window, from 1
 // The rules that the replicated state follows. Operators raise it once every seat can run the next.
 using LedgerVersion = u16;
 inline constexpr LedgerVersion first_ledger_version = 2;
-inline constexpr LedgerVersion newest_ledger_version = 3;
+inline constexpr LedgerVersion newest_ledger_version = 4;
 
 // Each of these affects the state, so it is part of the format.
 namespace limits {

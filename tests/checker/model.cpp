@@ -57,6 +57,7 @@ ListDigest Model::statement(uint64_t account, uint64_t entries) const {
 }
 
 Outcome Model::settle(const Entry& entry) {
+  if (entry.position == 0) version_ = std::max(version_, entry.detail("opening_version"));
   if (entry.window != 0) follow_time(entry);
   const bool is_of_closing = entry.type == Type::window || entry.type == Type::window_closed;
   require(totals_written_ == 0 || is_of_closing, "a window is half closed");

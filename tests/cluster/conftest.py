@@ -121,9 +121,9 @@ def new_cluster(scratch, request):
     def start(kind=Cluster, **flags):
         if "history" not in flags:
             flags.setdefault("segment_bits", SMALL_SEGMENT_BITS)
-        marked = request.node.get_closest_marker
-        if marked("newest_version") or marked("either_version") and zlib.crc32(request.node.name.encode()) % 2:
-            flags.setdefault("version", NEWEST_VERSION)
+        if request.node.get_closest_marker("any_version"):
+            versions = (2, NEWEST_VERSION, 3, NEWEST_VERSION)
+            flags.setdefault("version", versions[zlib.crc32(request.node.name.encode()) % len(versions)])
         cluster = kind(Path(tempfile.mkdtemp(prefix="c", dir=scratch)), **flags)
         request.addfinalizer(cluster.destroy)
         cluster.up()

@@ -18,7 +18,6 @@ from harness.rebuilds import SHORT_PERIOD, lease_s
 from harness.trace import mixed_rows
 from test_native_attacks import NATIVE_KINDS
 
-pytestmark = pytest.mark.newest_version
 
 # Enough gateways that some choose each door, and segments small enough that history moves all the time.
 DRILL = {"drill": True, "shape": Shape(gateways=100), "segment_bits": 6}

@@ -6,8 +6,6 @@ import shutil
 import subprocess
 from collections import Counter
 
-import pytest
-
 from harness import KEELHOLD, keelhold, machines, stores, wait_until
 
 
@@ -154,7 +152,6 @@ def test_an_audit_that_resumes_passes_no_store_unread(cluster):
         assert "leave --state out" in cluster.json("audit", "--state", state, *source, check=False)["error"]
 
 
-@pytest.mark.newest_version
 def test_bad_founding_keys_fail_an_audit_only_once_an_entry_needs_them(cluster):
     auditor = cluster.home / "auditor"
     (auditor / "keys").mkdir(parents=True)

@@ -92,9 +92,9 @@ def check_members_and_money(house):
         assert house.outcome("defund", "--account", account, "--amount", amount) == "invalid"
     assert house.outcome("defund", "--account", 4, "--amount", 1000, "--reference", "RTGS 17") == "ok"
     assert house.cluster.json("balance", 4)["balance"] == 0
-    assert house.outcome("raise-version", "--to", 2) == "invalid"
+    assert house.outcome("raise-version", "--to", 2) == "already"
     serial = admin("set-time", "--dir", house.cluster.dir)["serial"]
-    too_new = house.signed("raise-version", "--to", 4, "--serial", serial + 1, shows="STOPS")
+    too_new = house.signed("raise-version", "--to", 5, "--serial", serial + 1, shows="STOPS")
     assert "would stop its replicas" in admin("submit", too_new, "--dir", house.office, check=False)["error"]
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from harness import PATIENCE_S, paused, wait_until
 
-pytestmark = pytest.mark.either_version
+pytestmark = pytest.mark.any_version
 
 both_sizes = pytest.mark.parametrize("replicas", [4, 7])
 with_and_without_leader = pytest.mark.parametrize("with_leader", [False, True], ids=["followers", "with-leader"])

@@ -1,12 +1,9 @@
 """Replicas and vaults that were built under the thread sanitizer, in a real cluster."""
 
-import pytest
-
 from harness.images import SEAT_GROUPS, copy_compilation
 from harness.programs import BUILD
 from harness.rebuilds import SHORT_PERIOD, RebuildWatch
 
-pytestmark = pytest.mark.newest_version
 
 SANITIZED_IMAGE = BUILD / "sanitizers" / "thread" / "images" / "clang"
 

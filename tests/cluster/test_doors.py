@@ -11,8 +11,6 @@ from harness.attacker import Attacker
 from harness.processes import Process
 from harness.programs import ROOT
 
-pytestmark = pytest.mark.newest_version
-
 
 def doors_of(cluster):
     return {Process.of(door["pid"]) for seat in cluster.seats() for door in seat["doors"]}

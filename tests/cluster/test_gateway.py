@@ -146,7 +146,6 @@ def test_every_mistake_is_told_what_to_change_and_moves_nothing(cluster, new_gat
     assert transfer(good).body.items() >= {"id": "1", "position": "0"}.items(), "neither the key nor an id was used up"
 
 
-@pytest.mark.newest_version
 def test_the_openapi_file_has_every_route_and_examples_that_work(cluster, new_gateway):
     gateway = new_gateway(cluster)
     served = set(re.findall(r"[A-Z]+ /[\w/{}]+", gateway.send("GET", "/").body["detail"]))

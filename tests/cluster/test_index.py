@@ -59,7 +59,6 @@ def camt_sums(file) -> tuple[list[Decimal], Decimal, list[str]]:
             [one.text for one in root.iterfind(".//{*}Ustrd")])
 
 
-@pytest.mark.newest_version
 def test_a_members_day_is_found_and_adds_up(new_cluster, new_gateway, typescript):  # noqa: F811
     bank = new_cluster(shape=SHAPE)
     for member in (0, 1):

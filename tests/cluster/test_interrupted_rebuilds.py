@@ -10,7 +10,7 @@ from harness import Process, disks, paused, wait_until
 from harness.processes import families
 from harness.rebuilds import leased_processes
 
-pytestmark = pytest.mark.either_version
+pytestmark = pytest.mark.any_version
 
 STEPS = ["starting", "fetching", "draining", "handing over", "wiping"]
 VICTIMS = ["successor", "predecessor", "warden", "successor's agent", "predecessor's agent", "leader"]

@@ -22,7 +22,7 @@ ALAN = Entry(STRANGER, "4711", 500, name="ALAN TURING", trace="121042880000003")
 
 @pytest.fixture
 def bank(new_cluster):
-    cluster = new_cluster(shape=Shape(accounts=16, gateways=8, institutions=4, opening_balance=FUNDS), version=3)
+    cluster = new_cluster(shape=Shape(accounts=16, gateways=8, institutions=4, opening_balance=FUNDS))
     for member in (0, 1):
         list_member(cluster, member)
     return cluster

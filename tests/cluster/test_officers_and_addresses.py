@@ -86,7 +86,6 @@ class Office:
                       "--gateway-keys", auditor / "gateway-public-keys")
 
 
-@pytest.mark.newest_version
 def test_a_dismissed_key_is_refused_also_after_a_recovery_from_disks_that_lack_the_dismissal(cluster, scratch):
     office = Office(cluster, [cluster.dir / "keys" / f"operator-{index}" for index in (0, 2)])
     cluster.transfer(0, 1, 5)

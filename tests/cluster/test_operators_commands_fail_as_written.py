@@ -45,7 +45,6 @@ def test_asking_again_without_the_reference_is_refused(cluster):
     assert "--reference" in refused["error"]
 
 
-@pytest.mark.newest_version
 def test_an_admission_with_rights_is_asked_about_again_with_no_stop(cluster):
     order = ["admit-gateway", "--dir", cluster.dir, "--gateway", cluster.shape.gateways, "--institution", 0,
              "--public-key", make_key(cluster.home / "teller"), "--rights", "read"]

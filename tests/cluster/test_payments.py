@@ -93,7 +93,6 @@ def test_payments_and_offers_over_http(bank, new_gateway):
     assert not [text for text in (ADA["account"], ADA["name"], *GRACE.values()) if text.encode() in written]
 
 
-@pytest.mark.newest_version
 def test_rights_of_keys_and_tokens(bank, new_gateway):
     key = make_key(bank.home / "teller")
 
@@ -149,7 +148,6 @@ def test_rights_of_keys_and_tokens(bank, new_gateway):
     bank.run("audit")
 
 
-@pytest.mark.newest_version
 def test_offers_through_the_commands_and_both_clients(bank, new_gateway, typescript):  # noqa: F811
     for member in (0, 1):
         list_member(bank, member)

@@ -9,7 +9,7 @@ from harness.attacker import Attacker
 from harness.processes import families, paused_with_newcomers
 from harness.rebuilds import KILL_SLACK_S, SHORT_PERIOD, RebuildWatch, lease_s, leased_processes
 
-pytestmark = pytest.mark.either_version
+pytestmark = pytest.mark.any_version
 
 soak = pytest.mark.soak
 

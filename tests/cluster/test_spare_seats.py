@@ -29,7 +29,7 @@ def sites_that_may_go(cluster: Cluster) -> dict[str, int]:
     return {one["site"]: one["hostile_seats"] for one in cluster.status()["sites"] if one["payments_go_on"]}
 
 
-@pytest.mark.either_version
+@pytest.mark.any_version
 @pytest.mark.parametrize("replicas, count, attack", [(6, 3, None)])
 def test_payments_outlast_a_site_and_wait_for_one_seat_more(
         new_cluster: NewCluster, request: pytest.FixtureRequest, replicas: int, count: int, attack: str | None) -> None:

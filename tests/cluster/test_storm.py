@@ -20,7 +20,7 @@ from storm.judge import Broken, judge
 from storm.members import Members
 from storm.nemesis import Nemesis
 
-pytestmark = pytest.mark.either_version
+pytestmark = pytest.mark.any_version
 
 HTTP_GATEWAYS, STOLEN_GATEWAYS = 2, 4
 # No round starts this close to the end of the load.

@@ -14,7 +14,7 @@ from harness.known_bug import expect, known_bug
 from harness.play import Play
 from harness.trouble import FOR_EVER
 
-pytestmark = [pytest.mark.soak, pytest.mark.newest_version]
+pytestmark = pytest.mark.soak
 
 LIGHT_RATE, LIGHT = 2000, Shape(200_000, 400, 40, 500_000)
 PEAK_RATE, PEAK = 30_000, Shape(2_000_000, 6000, 40, 500_000)

@@ -47,11 +47,11 @@ Cluster make_cluster(const ClusterShape& shape) {
     }
     for (u16 host = 0; host < shape.door_hosts; ++host) charter.door_hosts.push_back(door_host(seat, host));
   }
+  genesis.version = {shape.opening_version};
   genesis.gateway_keys = sha256({encode(opening_keys(shape.opening))});
   auto cluster = Cluster::from(std::move(genesis));
   KEELHOLD_ASSERT(cluster.has_value());
   cluster->set_remembered_calls(shape.remembered_calls);
-  cluster->set_opening_version(shape.opening_version);
   return std::move(*cluster);
 }
 

@@ -15,8 +15,7 @@ class InterruptedFirstStarts : public Scenario {
     prepare(calm_plan({.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = balance}}));
     Genesis genesis = stage().cluster().genesis();
     genesis.opening.balance = planted;
-    Cluster other = Cluster::from(genesis).value();
-    other.set_opening_version(stage().cluster().opening_version());
+    const Cluster other = Cluster::from(genesis).value();
     for (Seat seat = 0; seat < 4; ++seat) {
       Ledger ledger = Ledger::open(other, stage().keys.gateway_keys());
       first_disk(seat).files.wipe();

@@ -193,17 +193,6 @@ Expected<nlohmann::ordered_json> load_and_attack(const DemoOptions& options, boo
   return bench;
 }
 
-// The command refuses while any process does not answer.
-Expected<> raise_version(const ClusterDirectory& directory, HeldSignals& interruptions) {
-  Clock clock;
-  for (const Time give_up = clock.now() + 3 * period;;) {
-    const auto raised = run_command({"admin", "raise-version", "--to", "3"}, directory, interruptions);
-    if (raised) return {};
-    if (raised.error().message == "interrupted" || clock.now() > give_up) return tl::unexpected(raised.error());
-    if (interruptions.take(look_beat)) return failure("interrupted");
-  }
-}
-
 Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, HeldSignals& interruptions,
                 Output& output) {
   // The Debian package has no drill images, so its demo has no attack.
@@ -220,7 +209,6 @@ Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, H
   KEELHOLD_TRY(load_plan(directory.plan()).and_then([&](const ClusterPlan& made) {
     return start_local(made, directory, {.fresh_hosts = true}, interruptions);
   }));
-  KEELHOLD_TRY(raise_version(directory, interruptions));
   const auto surveyor = Surveyor::open(directory);
   KEELHOLD_TRY(surveyor);
   const auto page = WebConsole::open(*surveyor, any_loopback_port);

@@ -16,7 +16,7 @@ from .waiting import PATIENCE_S, wait_until
 
 # Requests a second: light enough for seven replicas on two cores.
 LIGHT_RATE = 100
-NEWEST_VERSION = 3
+NEWEST_VERSION = 4
 STAND_IN_S = 6
 
 
@@ -26,9 +26,12 @@ def most_faults(replicas):
 
 
 class Cluster:
-    def __init__(self, home, shape=Shape(), replicas=4, program=KEELHOLD, version=2, **flags):
-        """`program` founds it and sends its load, and the ledger is raised to `version` at the first start."""
-        self.program, self._version = program, version
+    def __init__(self, home, shape=Shape(), replicas=4, program=KEELHOLD, version=None, **flags):
+        """`program` founds it and sends its load. Its ledger opens at `version`, or else at that program's default.
+        An earlier release can only open at 2, so there it is raised."""
+        self.program, self._raise_to = program, None if program == KEELHOLD else version
+        if version and program == KEELHOLD:
+            flags["ledger_version"] = version
         self.home = home
         self.dir = home / "cluster"
         self.shape = shape
@@ -59,13 +62,15 @@ class Cluster:
         if flags and self.spares and "images" not in self._flags:
             flags += ["--images", self.images]
         run(self.program, ["up", "--dir", self.dir, "--detach", *flags, *more_flags], check=True)
-        if flags and self._version > 2:
-            self.raise_version(self._version)
+        if flags and self._raise_to:
+            self.raise_version(self._raise_to, self.program)
 
-    def raise_version(self, version=NEWEST_VERSION):
-        """The command refuses while any process does not answer, and is safe to repeat."""
-        wait_until(f"the ledger is raised to version {version}", lambda: keelhold(
-            "admin", "raise-version", "--dir", self.dir, "--to", version, check=False).returncode == 0)
+    def raise_version(self, version=NEWEST_VERSION, program=KEELHOLD):
+        """By one at a time. The command refuses while any process does not answer, and is safe to repeat."""
+        present = wait_until("the ledger's version is known", lambda: self.status()["ledger"])["version"]
+        for step in range(present + 1, version + 1):
+            wait_until(f"the ledger is raised to version {step}", lambda: run(
+                program, ["admin", "raise-version", "--dir", self.dir, "--to", step], check=False).returncode == 0)
 
     def up_without(self, *absent):
         """Starts it again, though these seats' replicas cannot start. Returns what `up` says once the others are confirmed."""

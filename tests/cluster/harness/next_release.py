@@ -1,4 +1,4 @@
-"""A made-up next release: this source with version 4 of the ledger, new fields in its messages, and a new field in a stored record.
+"""A made-up next release: this source with version 5 of the ledger, new fields in its messages, and a new field in a stored record.
 
 The edits are also an example of each step in docs/internals/versions.md."""
 
@@ -18,14 +18,14 @@ IMAGES = HOME / "images"
 
 def _new_field(struct):
     """First in the struct would break its initialisers, so it is last there, and in the middle of most messages."""
-    return rf"(?s)(struct {struct} \{{.*?\n)\}};", r"\1  Since<6, u64> added;\n};"
+    return rf"(?s)(struct {struct} \{{.*?\n)\}};", r"\1  Since<7, u64> added;\n};"
 
 
 # For each file, patterns and what takes the place of each.
 EDITS = {
-    "src/protocol/clearing.hpp": [(r"(newest_ledger_version =) 3", r"\1 4")],
+    "src/protocol/clearing.hpp": [(r"(newest_ledger_version =) 4", r"\1 5")],
     "src/protocol/release.cpp": [(r"KEELHOLD_MAJOR, KEELHOLD_MINOR, KEELHOLD_PATCH", NAME.replace(".", ", "))],
-    "src/audit/command_rules.cpp": [(r"(raised.version <=) 3", r"\1 4")],
+    "src/audit/command_rules.cpp": [(r"(raised.version <=) 4", r"\1 5")],
     "src/protocol/recovery_messages.hpp": [_new_field("Standing")],
     "src/protocol/door_messages.hpp": [_new_field("Greeting")],
     "src/protocol/door_link_messages.hpp": [_new_field("BlockResults")],
@@ -36,7 +36,7 @@ EDITS = {
     "src/cli/status.cpp": [(r'\{"executed",', r'{"added", report->disk.added.value}, \g<0>')],
     "src/warden/state.hpp": [(r"(?s)(struct WardenState \{.*?\n)\};", r"\1  Appended<u64> added;\n};")],
     "src/warden/warden.cpp": [(r"Time Warden::poll\(\) \{", r"""\g<0>
-  if (const auto said = status().incumbent.replica; said && said->ledger.version >= 4) parts_->state.added = {7};""")],
+  if (const auto said = status().incumbent.replica; said && said->ledger.version >= 5) parts_->state.added = {7};""")],
 }
 
 
