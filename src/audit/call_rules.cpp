@@ -51,10 +51,11 @@ void end_hold(State& state, const Hold& hold, Entry& right, Amount paid = 0) {
   if (const auto terms = state.hold_terms.extract(hold.position)) {
     const auto& [position, is_offer, window, key] = terms.mapped();
     if (is_offer) --state.offers_like(hold);
-    if (window == state.open_window) charge(state.named_key(key), __int128{paid} - hold.amount);
+    if (state.version >= 4 || window == state.open_window) charge(state.named_key(key), __int128{paid} - hold.amount);
   }
   reserve(state, hold.debit, hold.credit, hold.amount, -1);
   state.holds.erase(hold);
+  state.hold_signers.erase(hold.position);
   right.debit = hold.debit;
   right.credit = hold.credit;
   right.amount = hold.amount;
@@ -104,6 +105,8 @@ class Operation {
     const Hold placed{state_.position, state_.era,    hold.expires_at,
                       right_.debit,    right_.credit, right_.amount};
     state_.holds.insert(placed);
+    if (const GatewayId signer = call_.last.signer; state_.version >= 4)
+      state_.hold_signers[placed.position] = {placed.position, signer, state_.gateways[signer].key};
     if (hold.route) ++state_.offers_like(placed);
     if (hold.route || key_ != nullptr) {
       state_.hold_terms[placed.position] = {placed.position, hold.route.has_value(), state_.open_window,
@@ -145,7 +148,7 @@ class Operation {
     const auto row = state_.returns.find({caller_.id, details.original});
     const bool is_live = row && row->deadline >= right_.time;
     Returned next = is_live ? *row : Returned{caller_.id, details.original};
-    const bool is_full = !row && caller_.returns >= caller_.limits.max_returns;
+    const bool is_full = !is_live && caller_.returns >= caller_.limits.max_returns;
     if (!decide(judge_return(details, next.sum, is_full))) return {};
     next.sum += right_.amount;
     next.deadline = std::max<Time>(next.deadline, details.original_time + limits::return_period);
@@ -325,6 +328,9 @@ class Operation {
     const Time deadline = details.original_time + limits::return_period;
     if (deadline < right_.time || (details.original < state_.set_back_at && deadline < state_.set_back_from))
       return Verdict::too_late;
+    for (const auto& [position, from] : state_.set_backs) {
+      if (details.original < position && deadline < from) return Verdict::too_late;
+    }
     if (__int128{returned} + right_.amount > details.original_amount)
       return Verdict::exceeds_returnable_amount;
     return judge_payment(std::nullopt, exceeds_quota);

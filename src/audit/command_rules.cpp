@@ -119,6 +119,7 @@ class Command {
     }
     right_.first_member = state_.gateways[revocation.gateway].member;
     state_.gateways[revocation.gateway].admitted = false;
+    if (state_.version >= 4) end_holds_of(state_.gateways[revocation.gateway]);
     return {};
   }
 
@@ -171,6 +172,7 @@ class Command {
       return failure("a member's totals are missing before it");
     closed.window = state_.open_window++;
     for (auto& [key, named] : state_.named_keys) named.paid = {};
+    if (state_.version >= 4) count_old_holds();
     if (closed.window - state_.settled_windows > limits::unsettled_windows)
       return failure("too many windows are unsettled");
     return {};
@@ -204,7 +206,10 @@ class Command {
       state_.holds.insert(hold);
     }
     ++state_.era;
-    if (state_.seed && right_.time < state_.time) {
+    if (!state_.seed || right_.time >= state_.time) return {};
+    if (state_.version >= 4) {
+      state_.set_backs.push_back({state_.position, state_.time});
+    } else {
       state_.set_back_at = state_.position;
       state_.set_back_from = std::max(state_.set_back_from, state_.time);
     }
@@ -214,6 +219,7 @@ class Command {
   Expected<> operator()(tail::Version& raised) {
     if (!number(raised.version == state_.version + 1)) return {};
     state_.version = raised.version;
+    if (raised.version == 4) count_old_holds();
     if (raised.version <= 4) return {};
     return failure("it raises the ledger to version {}, which takes a later release to audit",
                    raised.version);
@@ -264,6 +270,26 @@ class Command {
 
   bool is_of(std::optional<MemberId> member, AccountId account) const {
     return !member || state_.accounts[account].member == member;
+  }
+
+  // A hold from before version 4 may be any key's.
+  void end_holds_of(const Gateway& revoked) {
+    for (Hold hold : state_.holds.all()) {
+      const auto signer = state_.hold_signers.find(hold.position);
+      const bool is_anothers = signer != state_.hold_signers.end() && signer->second.key != revoked.key;
+      if (state_.accounts[hold.debit].member != revoked.member || is_anothers) continue;
+      state_.holds.erase(hold);
+      hold.expires_at = std::min(hold.expires_at, right_.time);
+      state_.holds.insert(hold);
+    }
+  }
+
+  void count_old_holds() {
+    for (const auto& [position, terms] : state_.hold_terms) {
+      NamedKey* key = state_.named_key(terms.charged_key);
+      if (key != nullptr && terms.window != state_.open_window)
+        key->paid += state_.holds.find(position).value().amount;
+    }
   }
 
   void name_rights(tail::Admission& admission, const KeyRights& rights) {

@@ -1,17 +1,25 @@
 #include "audit/replay.hpp"
 
+#include <ranges>
+
 #include "audit/any_entry.hpp"
 #include "audit/rules.hpp"
 
 namespace keelhold {
 namespace {
 
-// The last part of a saved state. One that an audit of version 2 saved lacks it.
+// A later part of a saved state. One that an audit of version 2 saved lacks it.
 struct SavedTerms {
   std::vector<replay::ListedMember> listed;
   std::vector<replay::NamedKey> keys;
   std::vector<replay::HoldTerms> holds;
   Delegation delegation;
+};
+
+// The last part, from version 4 on.
+struct SavedSigners {
+  std::vector<replay::HoldSigner> holds;
+  std::vector<replay::SetBack> set_backs;
 };
 
 template <class Key, class Value>
@@ -66,6 +74,9 @@ void Replay::take_founding_keys(std::span<const PublicKey> keys) {
   for (std::size_t number = 0; number < std::min(keys.size(), state_.gateways.size()); ++number) {
     if (std::optional<PublicKey>& key = state_.gateways[number].key; !key) key = keys[number];
   }
+  for (auto& [position, signer] : state_.hold_signers) {
+    if (!signer.key && signer.gateway < keys.size()) signer.key = keys[signer.gateway];
+  }
 }
 
 void Replay::save(Bytes& out) const {
@@ -74,6 +85,7 @@ void Replay::save(Bytes& out) const {
   append_encoded<replay::PlainState>(out, state_);
   append_encoded(out, SavedTerms{values_of(state_.listed), values_of(state_.named_keys),
                                  values_of(state_.hold_terms), state_.delegation});
+  if (state_.version >= 4) append_encoded(out, SavedSigners{values_of(state_.hold_signers), state_.set_backs});
 }
 
 std::optional<Replay> Replay::restore(codec::Reader& reader) {
@@ -82,9 +94,12 @@ std::optional<Replay> Replay::restore(codec::Reader& reader) {
   std::vector<replay::Hold> holds;
   std::vector<replay::Returned> returns;
   SavedTerms later;
+  SavedSigners signers;
   if (!reader.read(holds) || !reader.read(returns) || !reader.read<replay::PlainState>(state) ||
-      (!reader.at_end() && !reader.read(later)))
+      (!reader.at_end() && !reader.read(later)) || (state.version >= 4 && !reader.read(signers)))
     return std::nullopt;
+  state.set_backs = signers.set_backs;
+  for (const replay::HoldSigner& one : signers.holds) state.hold_signers[one.hold] = one;
   state.delegation = later.delegation;
   for (const replay::Hold& hold : holds) state.holds.insert(hold);
   for (const replay::ListedMember& one : later.listed) {
@@ -102,18 +117,23 @@ std::optional<Replay> Replay::restore(codec::Reader& reader) {
   return restored;
 }
 
-// Rights go to every gateway that has the key.
+// Rights go to every gateway that has the key, and a revocation ends every hold that the key has signed.
 Expected<> Replay::check_can_follow(ByteView entry) const {
-  const auto frame =
-      !entry.empty() && entry.front() == version_3_format_byte ? frame_of(entry) : std::nullopt;
-  if (!frame || frame->head.type != static_cast<u8>(EntryType::admission) ||
-      std::ranges::all_of(state_.gateways, [](const replay::Gateway& one) { return one.key.has_value(); }))
+  const bool is_later = !entry.empty() && entry.front() == version_3_format_byte;
+  const bool may_end_holds = !state_.hold_signers.empty() && entry.size() != JournalEntry::encoded_bytes;
+  const auto frame = is_later || may_end_holds ? frame_of(entry) : std::nullopt;
+  const auto is = [&](EntryType type) { return frame && frame->head.type == static_cast<u8>(type); };
+  const bool names_rights = is_later && is(EntryType::admission);
+  if (!names_rights && !(may_end_holds && is(EntryType::revocation))) return {};
+  const auto has_key = [](const auto& one) { return one.key.has_value(); };
+  if (std::ranges::all_of(state_.gateways, has_key) &&
+      (names_rights || std::ranges::all_of(std::views::values(state_.hold_signers), has_key)))
     return {};
   return failure(
-      "the entry at position {} names a key's rights, and cannot be checked without the founding's keys: "
+      "the entry at position {} {}, and cannot be checked without the founding's keys: "
       "`gateway-public-keys` beside the genesis file is missing, unreadable, or not the one that it names. "
       "Copy it there again",
-      position());
+      position(), names_rights ? "names a key's rights" : "revokes a key while holds are open");
 }
 
 Expected<Entry> Replay::apply(ByteView entry) {

@@ -96,6 +96,19 @@ struct HoldTerms {
   std::optional<PublicKey> charged_key;
 };
 
+// Of a hold that was placed under version 4.
+struct HoldSigner {
+  Position hold = 0;
+  GatewayId gateway = 0;
+  std::optional<PublicKey> key;  // as in Gateway
+};
+
+// An entry that set the time back under version 4.
+struct SetBack {
+  Position position = 0;
+  Time from;
+};
+
 // One whose rights an order has named.
 struct NamedKey {
   PublicKey key{};
@@ -225,6 +238,8 @@ struct State : PlainState {
   std::map<MemberId, ListedMember> listed;
   std::map<PublicKey, NamedKey> named_keys;
   std::map<Position, HoldTerms> hold_terms;
+  std::map<Position, HoldSigner> hold_signers;
+  std::vector<SetBack> set_backs;
   boost::unordered_flat_map<RoutingNumber, MemberId> routes;
   std::map<std::pair<MemberId, MemberId>, u64> open_offers;  // by payer and payee
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "ledger/row_index.hpp"
@@ -45,6 +46,16 @@ class IndexedTable {
     if (found == heaps_.end() || found->second.size() <= skip) return std::nullopt;
     const Heap& heap = found->second;
     return rows_[heap[skip == 0 ? 0 : lower_child(heap, 0)].place];
+  }
+
+  // All of the queue's rows, by rank.
+  std::vector<Row> in_queue(u32 queue) const {
+    std::vector<Row> rows;
+    if (const auto found = heaps_.find(queue); found != heaps_.end()) {
+      for (const Node& node : found->second) rows.push_back(rows_[node.place]);
+    }
+    std::ranges::sort(rows, {}, &Row::rank);
+    return rows;
   }
 
   // No row has its key.

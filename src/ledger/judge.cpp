@@ -213,11 +213,10 @@ class OperationJudge {
   }
 
   Verdict judge_claim(const ReturnDetails& claim, Amount returned) const {
-    const LedgerCounters& counters = state_.counters();
     const Time deadline = claim.original_time + limits::return_period;
     if (deadline < entry_.time) return Verdict::too_late;
     // Its row may have been dropped before the time was set back, and what had lapsed never comes back.
-    if (claim.original < counters.set_back_at && deadline < counters.set_back_from) return Verdict::too_late;
+    if (deadline < state_.set_back_since(claim.original)) return Verdict::too_late;
     if (__int128{returned} + entry_.amount > claim.original_amount) return Verdict::exceeds_returnable_amount;
     return Verdict::ok;
   }

@@ -29,6 +29,7 @@ Expected<LedgerState> LedgerState::from(const Format1State& old, const CallRing:
   state.holds_ = IndexedTable<HoldRow>(ring.seed);
   state.returns_ = IndexedTable<ReturnRow>(ring.seed);
   state.hold_terms_ = IndexedTable<HoldTermsRow>(ring.seed);
+  state.hold_signers_ = IndexedTable<HoldSignerRow>(ring.seed);
   state.counters_ = {.version = version,
                      .journal_size = old.journal_size,
                      .next_serial = old.next_serial,
@@ -102,6 +103,12 @@ std::optional<Position> LedgerState::last_stop_of(const PublicKey& key) const {
 std::optional<HoldRow> LedgerState::due_hold(Time now) const {
   const auto hold = holds_.lowest(HoldRow::queue());
   return hold && hold->is_due(counters_.era, now) ? hold : std::nullopt;
+}
+
+Time LedgerState::set_back_since(Position position) const {
+  const auto next = std::ranges::upper_bound(set_backs_, position, {}, &SetBack::position);
+  return std::max(position < counters_.set_back_at ? counters_.set_back_from : Time{},
+                  next != set_backs_.end() ? next->from : Time{});
 }
 
 std::optional<GatewayId> LedgerState::find_key(const FindKey& query) const {

@@ -24,7 +24,7 @@ struct LedgerCounters {
   u64 era = 0;
   u64 settled_windows = 0;
   Time last_time;  // of the last format 3 entry
-  // The last entry that set the time back, and the latest time that any such entry left.
+  // Before version 4: the last entry that set the time back, and the latest time that any such entry left.
   Position set_back_at = 0;
   Time set_back_from;
   Time format1_ended;
@@ -69,6 +69,7 @@ class LedgerState {
   const ListingTable& directory() const { return directory_; }
   const RightsTable& keys() const { return keys_; }
   const IndexedTable<HoldTermsRow>& hold_terms() const { return hold_terms_; }
+  const IndexedTable<HoldSignerRow>& hold_signers() const { return hold_signers_; }
   const Delegation& delegation() const { return delegation_; }
 
   bool is_offer(Position hold) const { return hold_terms_.find(hold).value_or(HoldTermsRow{}).is_offer; }
@@ -77,6 +78,8 @@ class LedgerState {
   Position next_position() const { return positions_.number_of(counters_.journal_size); }
   // The first to expire, if it is due.
   std::optional<HoldRow> due_hold(Time now) const;
+  // The latest time that the journal has reached since that entry, and has been set back from.
+  Time set_back_since(Position position) const;
   WindowNumber open_window() const { return windows_.size() + 1; }
   std::optional<MemberIndex> index_of(MemberId member) const;
   // The highest that the member's debt will be, now or as its windows are settled in turn. With
@@ -118,6 +121,7 @@ class LedgerState {
   Expected<> check_members() const;
   Expected<> check_books() const;
   Expected<> index_member_tables();
+  Expected<> check_hold_signers() const;
   // By 1 or -1.
   void count_offer(const HoldRow& offer, int direction);
 
@@ -144,6 +148,9 @@ class LedgerState {
   IndexedTable<HoldTermsRow> hold_terms_;
   // Over that table: by payer and payee.
   boost::unordered_flat_map<std::pair<MemberIndex, MemberIndex>, u64> open_offers_;
+  IndexedTable<HoldSignerRow> hold_signers_;
+  // From version 4 on. Each is from an earlier time than the one before it.
+  std::vector<SetBack> set_backs_;
 };
 
 }  // namespace keelhold

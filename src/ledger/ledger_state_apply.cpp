@@ -61,6 +61,8 @@ class LedgerState::Applier {
     if (terms.is_offer || terms.key_charged != no_key) state_.hold_terms_.insert(terms);
     if (terms.is_offer) state_.count_offer(hold, 1);
     state_.keys_.charge(terms.key_charged, hold.amount);
+    if (counters_.version >= 4)
+      state_.hold_signers_.insert({position_, first_index(), true, state_.books_[entry_.first.signer].key});
   }
 
   void operator()(const tail::Capture& tail) {
@@ -143,6 +145,7 @@ class LedgerState::Applier {
       state_.stopped_keys_.push_back({book.key, position_});
       state_.last_stops_[book.key] = position_;
     });
+    make_holds_due(state_.books_[tail.gateway]);
   }
 
   void operator()(const tail::MemberAdded& tail) { state_.add_member(tail.member); }
@@ -174,6 +177,7 @@ class LedgerState::Applier {
     const auto members = static_cast<u32>(state_.members_.size());
     state_.windows_.push_back({position_ - members, members});
     state_.keys_.begin_window();
+    if (counters_.version >= 4) charge_earlier_windows_holds();
   }
 
   void operator()(const tail::WindowSettled& tail) {
@@ -190,11 +194,23 @@ class LedgerState::Applier {
     ++counters_.era;
     if (entry_.time < left) counters_.block_set_back_from = std::max(counters_.block_set_back_from, left);
     if (entry_.time >= counters_.last_time) return;
+    if (counters_.version >= 4) {
+      std::erase_if(state_.set_backs_, [&](const SetBack& one) { return one.from <= counters_.last_time; });
+      return state_.set_backs_.push_back({position_, counters_.last_time});
+    }
     counters_.set_back_at = position_;
     counters_.set_back_from = std::max(counters_.set_back_from, counters_.last_time);
   }
 
-  void operator()(const tail::Version& tail) { counters_.version = tail.version; }
+  void operator()(const tail::Version& tail) {
+    counters_.version = tail.version;
+    if (tail.version != 4) return;
+    for (u64 place = 0; place < state_.holds_.size(); ++place) {
+      const HoldRow hold = state_.holds_[place];
+      state_.hold_signers_.insert({hold.position, state_.accounts_[hold.debit].member});
+    }
+    charge_earlier_windows_holds();
+  }
 
   void operator()(const tail::Recovery& tail) {
     state_.positions_.leaps.push_back({index_, entry_.amount});
@@ -260,16 +276,37 @@ class LedgerState::Applier {
     }
   }
 
+  // No call executes while a hold is due, so none of these can be captured. Later blocks free their money.
+  // Before version 4 no hold has a signer's row.
+  void make_holds_due(const BookRow& revoked) {
+    for (const HoldSignerRow& signed_by : state_.hold_signers_.in_queue(revoked.member)) {
+      if (!signed_by.may_be(revoked.key)) continue;
+      HoldRow hold = state_.holds_.erase(signed_by.position);
+      hold.expires_at = std::min(hold.expires_at, entry_.time);
+      state_.holds_.insert(hold);
+    }
+  }
+
+  // They may be captured in the open window, so they take up their keys' limits in it.
+  void charge_earlier_windows_holds() {
+    for (u64 place = 0; place < state_.hold_terms_.size(); ++place) {
+      const HoldTermsRow terms = state_.hold_terms_[place];
+      if (terms.window < state_.open_window())
+        state_.keys_.charge(terms.key_charged, state_.holds_.find(terms.position).value().amount);
+    }
+  }
+
   void pay() { pay(1, index_, index_); }
 
   void end_hold(Position position, Amount paid = 0) {
     const HoldRow hold = state_.holds_.erase(position);
     reserve(hold, -1);
+    if (counters_.version >= 4) state_.hold_signers_.erase(position);
     if (!state_.hold_terms_.find(position)) return;
     const HoldTermsRow terms = state_.hold_terms_.erase(position);
     if (terms.is_offer) state_.count_offer(hold, -1);
-    // Otherwise the last window's holds would enlarge this one's limit.
-    if (terms.window == state_.open_window())
+    // Only a hold that counts in this window gives anything back.
+    if (counters_.version >= 4 || terms.window == state_.open_window())
       state_.keys_.charge(terms.key_charged, __int128{paid} - hold.amount);
   }
 

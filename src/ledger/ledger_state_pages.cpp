@@ -31,7 +31,8 @@ struct Contents {
   u64 stopped_keys = 0;
   Numbering positions;
   Numbering account_numbers;
-  Appended<LaterContents> later;  // once it is not empty, which takes version 3
+  Appended<LaterContents> later;  // once it is not empty, which takes version 3, and from version 4 on
+  Appended<std::vector<SetBack>> set_backs;  // from version 4 on
 };
 
 // Far beyond any real count, and far enough from the end of the range that nothing overflows.
@@ -49,6 +50,7 @@ bool is_sound(const Contents& contents) {
          counters.era < counters.next_serial && contents.calls <= counters.journal_size &&
          contents.positions.is_sound(counters.journal_size) &&
          contents.account_numbers.is_sound(contents.accounts) &&
+         contents.set_backs.value.has_value() == (counters.version >= 4) &&
          is_date(counters.recovery_date.value_or(Time{})) &&
          counters.settled_windows <= contents.closed_windows &&
          contents.closed_windows - counters.settled_windows <= limits::unsettled_windows;
@@ -97,9 +99,18 @@ Expected<LedgerState> LedgerState::restore(UnreadPages& unread, const IndexSeed&
   KEELHOLD_TRY(restore_into(state.directory_, later.listings, unread, members.size()));
   KEELHOLD_TRY(restore_into(state.keys_, later.keys, unread));
   KEELHOLD_TRY(restore_into(state.hold_terms_, later.hold_terms, unread, seed));
+  if (contents->set_backs.value) {
+    state.set_backs_ = *contents->set_backs.value;
+    KEELHOLD_TRY(restore_into(state.hold_signers_, contents->holds, unread, seed));
+  } else {
+    state.hold_signers_ = IndexedTable<HoldSignerRow>(seed);
+  }
+  if (!std::ranges::is_sorted(state.set_backs_, {}, &SetBack::position))
+    return failure("the ledger's corrections of its time are out of order");
   KEELHOLD_TRY(state.index_keys());
   KEELHOLD_TRY(state.check_accounts());
   KEELHOLD_TRY(state.check_holds());
+  KEELHOLD_TRY(state.check_hold_signers());
   KEELHOLD_TRY(state.check_members());
   KEELHOLD_TRY(state.check_books());
   KEELHOLD_TRY(state.index_member_tables());
@@ -109,7 +120,12 @@ Expected<LedgerState> LedgerState::restore(UnreadPages& unread, const IndexSeed&
 void LedgerState::share_into(Snapshot& snapshot) {
   Appended<LaterContents> later{
       LaterContents{directory_.size(), keys_.size(), hold_terms_.size(), delegation_}};
-  if (later.value == LaterContents{}) later.value.reset();
+  Appended<std::vector<SetBack>> set_backs;
+  if (counters_.version >= 4) {
+    set_backs.value = set_backs_;
+  } else if (later.value == LaterContents{}) {
+    later.value.reset();
+  }
   snapshot.push_back(std::make_shared<const Bytes>(encode(Contents{.counters = counters_,
                                                                    .accounts = accounts_.size(),
                                                                    .members = members_.size(),
@@ -123,7 +139,8 @@ void LedgerState::share_into(Snapshot& snapshot) {
                                                                    .stopped_keys = stopped_keys_.size(),
                                                                    .positions = positions_,
                                                                    .account_numbers = accounts_.numbers,
-                                                                   .later = later})));
+                                                                   .later = later,
+                                                                   .set_backs = set_backs})));
   accounts_.rows.share_into(snapshot);
   TableOf<MemberRow> members;
   for (const MemberRow& row : members_) members.push_back(row);
@@ -139,6 +156,7 @@ void LedgerState::share_into(Snapshot& snapshot) {
   directory_.share_into(snapshot);
   keys_.share_into(snapshot);
   hold_terms_.share_into(snapshot);
+  hold_signers_.share_into(snapshot);
 }
 
 Expected<> LedgerState::index_keys() {
@@ -210,6 +228,17 @@ Expected<> LedgerState::check_holds() const {
   }
   for (const auto& [account, amount] : held) {
     if (accounts_[account].reserved != amount) return failure("account {} does not match its holds", account);
+  }
+  return {};
+}
+
+// There are as many rows as holds, and no two for one hold.
+Expected<> LedgerState::check_hold_signers() const {
+  for (u64 place = 0; place < hold_signers_.size(); ++place) {
+    const HoldSignerRow row = hold_signers_[place];
+    const auto hold = holds_.find(row.position);
+    if (!hold || accounts_[hold->debit].member != row.payer)
+      return failure("the hold at position {} has an impossible signer", row.position);
   }
   return {};
 }

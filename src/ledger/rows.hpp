@@ -127,6 +127,27 @@ struct HoldTermsRow {
   Position rank() const { return position; }
 };
 
+// What version 4 adds to every hold.
+struct HoldSignerRow {
+  static constexpr std::size_t encoded_bytes = 45;
+
+  Position position = 0;
+  MemberIndex payer = 0;
+  bool is_known = false;  // not if the hold is from before version 4
+  PublicKey signer{};
+
+  Position key() const { return position; }
+  u32 queue() const { return payer; }
+  Position rank() const { return position; }
+  bool may_be(const PublicKey& revoked) const { return !is_known || signer == revoked; }
+};
+
+// An entry that set the time back, and the time that the journal had reached before it.
+struct SetBack {
+  Position position = 0;
+  Time from;
+};
+
 struct ListingRow {
   static constexpr std::size_t encoded_bytes = 159;
 

@@ -93,8 +93,10 @@ void Model::follow_time(const Entry& entry) {
     ++era_;
     expiries_.reset();
     if (entry.time < time_) {
-      set_back_at_ = entry.position;
-      set_back_from_ = std::max(set_back_from_, time_);
+      // Before version 4, each correction stands for all earlier ones.
+      const bool inherits = version_ < 4 && !set_backs_.empty();
+      const int64_t from = inherits ? std::max(set_backs_.rbegin()->second, time_) : time_;
+      set_backs_[entry.position] = from;
     }
   } else {
     require(entry.time >= time_, "time goes back");
@@ -149,6 +151,7 @@ Outcome Model::call(const Entry& entry) {
   Member& caller = members_[member];
   const auto key = keys_.find(gateways_[signer].key);
   key_ = key != keys_.end() ? &key->second : nullptr;
+  signer_ = signer;
   require_right(entry, caller);
   if (entry.type == Type::return_payment) drop_lapsed_returns(caller);
   return entry.detail("atomic") != 0 ? linked_operation(entry, caller) : operation(entry, caller);
@@ -294,10 +297,12 @@ Outcome Model::pay_back(const Entry& entry, Member& caller) {
   if (original >= entry.position || paid_at < 0 || paid_at > time_) return invalid;
   if (const Outcome outcome = judge_accounts(entry.transfer, caller); outcome != ok) return outcome;
   const Wide deadline = paid_at + thirty_days;
-  if (deadline < time_ || (original < set_back_at_ && deadline < set_back_from_)) return too_late;
+  const auto had_passed = [&](const auto& set_back) { return deadline < set_back.second; };
+  if (deadline < time_ || std::any_of(set_backs_.upper_bound(original), set_backs_.end(), had_passed))
+    return too_late;
   const auto row = caller.returns.find(original);
-  const bool is_new = row == caller.returns.end();
-  const Returned before = is_new || row->second.deadline < time_ ? Returned{} : row->second;
+  const bool is_new = row == caller.returns.end() || row->second.deadline < time_;
+  const Returned before = is_new ? Returned{} : row->second;
   const Wide sum = before.sum + entry.transfer.amount;
   if (sum > entry.detail("original_amount")) return exceeds_returnable_amount;
   const Outcome outcome =
@@ -350,7 +355,8 @@ Outcome Model::judge_credit(uint64_t account) {
 void Model::post(const Entry& entry, int sign) {
   if (entry.type == Type::hold) {
     const HoldRank rank{era_, time_ + (entry.detail("timeout") * second), entry.position};
-    return reserve({entry.transfer, rank, is_routed(entry), key_, open_window_}, sign);
+    const auto signer = version_ >= 4 ? std::optional(signer_) : std::nullopt;
+    return reserve({entry.transfer, rank, is_routed(entry), key_, open_window_, signer, gateways_[signer_].key}, sign);
   }
   if (key_ != nullptr) key_->paid += Wide{entry.transfer.amount} * sign;
   move(entry.transfer, entry.position, sign);

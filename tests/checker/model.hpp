@@ -123,6 +123,8 @@ class Model {
     bool is_offer = false;
     Key* key = nullptr;  // that was charged
     uint64_t window = 0;
+    std::optional<uint64_t> signer;  // from version 4 on
+    std::string signing_key;         // as in Gateway
   };
 
   struct Past {
@@ -176,6 +178,9 @@ class Model {
   void name_rights(const Entry& entry);
   bool list(Member& member, const Entry& entry);
   bool is_of_expected_member(uint64_t account, const Entry& entry) const;
+  void learn_key(uint64_t gateway, const std::string& key);
+  void make_holds_due(uint64_t revoked);
+  void count_earlier_holds();
   void stop(uint64_t gateway, const Entry& entry);
   void recover(const Entry& entry);
   bool settle_window(Wide window);
@@ -201,8 +206,7 @@ class Model {
 
   int64_t time_ = 0;
   uint64_t era_ = 0;
-  uint64_t set_back_at_ = 0;
-  int64_t set_back_from_ = 0;
+  std::map<uint64_t, int64_t> set_backs_;  // the time that each entry left, by its position
   std::optional<uint64_t> expiries_;  // so far, while a block is known to have no other entry
 
   uint64_t open_window_ = 0;  // until an entry has one
@@ -211,6 +215,7 @@ class Model {
 
   // Of the call that is under way.
   Key* key_ = nullptr;  // null if it has every right
+  uint64_t signer_ = 0;
   Wide next_index_ = 0;
   bool has_failed_ = false;  // it is atomic, and its first entry is a decline
   bool has_reason_ = false;

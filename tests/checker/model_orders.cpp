@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <sstream>
+#include <utility>
 
 #include "model.hpp"
 
@@ -67,6 +68,7 @@ bool Model::order(const Entry& entry) {
       if (gateway >= gateways_.size()) return false;
       gateways_[gateway].is_revoked = true;
       if (is_stop) stop(gateway, entry);
+      if (version_ >= 4) make_holds_due(gateway);
       return true;
     case Type::member_added:
       if (member != nullptr || joined_.size() >= max_members) return false;
@@ -97,7 +99,7 @@ bool Model::order(const Entry& entry) {
       return member != nullptr && list(*member, entry);
     case Type::version:
       if (entry.detail("version") != version_ + 1) return false;
-      ++version_;
+      if (++version_ == 4) count_earlier_holds();
       return true;
     default:
       throw ImpossibleEntry("no order writes that type");
@@ -149,7 +151,7 @@ void Model::name_rights(const Entry& entry) {
     require(other < gateways_.size() &&
                 (gateways_[other].key.empty() || gateways_[other].key == entry.public_key),
             "a gateway that it names has another key");
-    gateways_[other].key = entry.public_key;
+    learn_key(other, entry.public_key);
   }
 }
 
@@ -178,6 +180,33 @@ bool Model::is_of_expected_member(uint64_t account, const Entry& entry) const {
          entry.detail("expected_member", accounts_[account].member) == accounts_[account].member;
 }
 
+// The gateway has had it all along.
+void Model::learn_key(uint64_t gateway, const std::string& key) {
+  if (!std::exchange(gateways_[gateway].key, key).empty()) return;
+  for (auto& [position, hold] : holds_) {
+    if (hold.signer == gateway) hold.signing_key = key;
+  }
+}
+
+void Model::make_holds_due(uint64_t revoked) {
+  const Gateway& gateway = gateways_[revoked];
+  for (auto& [position, hold] : holds_) {
+    const bool has_signed = hold.signing_key == gateway.key && (!gateway.key.empty() || hold.signer == revoked);
+    if (accounts_[hold.transfer.debit].member != gateway.member || (hold.signer && !has_signed)) continue;
+    hold_ranks_.erase(hold.rank);
+    std::get<1>(hold.rank) = std::min<Wide>(std::get<1>(hold.rank), time_);
+    hold_ranks_.insert(hold.rank);
+  }
+}
+
+// As if they had been placed in the open window.
+void Model::count_earlier_holds() {
+  for (auto& [position, hold] : holds_) {
+    if (hold.key != nullptr && std::exchange(hold.window, open_window_) != open_window_)
+      hold.key->paid += hold.transfer.amount;
+  }
+}
+
 void Model::stop(uint64_t gateway, const Entry& entry) {
   Gateway& stopped = gateways_[gateway];
   const Wide named = entry.detail("along_with", gateway);
@@ -189,7 +218,7 @@ void Model::stop(uint64_t gateway, const Entry& entry) {
                 earlier.related == entry.related && (named == gateway || earlier.detail("gateway") < gateway),
             "it does not fit its stop");
   }
-  stopped.key = entry.public_key;
+  learn_key(gateway, entry.public_key);
   stopped.is_stopped = true;
   stopped.last_stop = stopped_keys_[entry.public_key] = entry.position;
   stopped_along_.push_back(entry);
@@ -215,6 +244,7 @@ void Model::close_window(const Entry& entry) {
     totals_written_ = 0;
     ++open_window_;
     for (auto& [name, key] : keys_) key.paid = 0;
+    if (version_ >= 4) count_earlier_holds();
     return;
   }
   require(totals_written_ < joined_.size() && entry.member == joined_[totals_written_],

@@ -11,8 +11,8 @@ namespace {
 
 class OwnBooks {
  public:
-  OwnBooks(const Opening& opening, LedgerVersion version)
-      : version_(version), money_(opening.accounts * opening.balance) {
+  OwnBooks(const Opening& opening, LedgerVersion version, std::vector<PublicKey> keys)
+      : version_(version), money_(opening.accounts * opening.balance), keys_(std::move(keys)) {
     for (AccountId account = 0; account < opening.accounts; ++account) {
       accounts_[next_account_++] = {static_cast<MemberId>(account % opening.institutions), opening.balance};
     }
@@ -105,6 +105,7 @@ class OwnBooks {
     if (const auto* expiry = std::get_if<tail::Expiry>(&entry.tail)) ended = expiry->hold;
     if (entry.type() == EntryType::hold) {
       holds_[position_] = entry;
+      if (version_ >= 4) signers_[position_] = keys_.at(entry.first.signer);
       expiries_.emplace(std::get<tail::Hold>(entry.tail).expires_at, position_);
       accounts_.at(entry.debit).reserved += entry.amount;
       Member& payer = members_[*entry.first_member];
@@ -182,10 +183,24 @@ class OwnBooks {
     return {};
   }
 
+  void end_holds(const Entry& revocation) {
+    const PublicKey& key = keys_.at(std::get<tail::Revocation>(revocation.tail).gateway);
+    for (auto& [position, hold] : holds_) {
+      if (hold.first_member != revocation.first_member || (signers_.contains(position) && signers_[position] != key))
+        continue;
+      Time& expires_at = std::get<tail::Hold>(hold.tail).expires_at;
+      expiries_.erase({expires_at, position});
+      expiries_.emplace(expires_at = std::min(expires_at, revocation.time), position);
+    }
+  }
+
   Expected<> follow_stops(const Entry& entry) {
+    if (entry.type() == EntryType::revocation && version_ >= 4) end_holds(entry);
     if (const auto* admission = std::get_if<tail::Admission>(&entry.tail)) {
       REQUIRE(!stopped_keys_.contains(admission->key) || stopped_keys_[admission->key] < entry.amount);
       stops_.erase(admission->gateway);
+      keys_.resize(std::max<std::size_t>(keys_.size(), admission->gateway + 1));
+      keys_[admission->gateway] = admission->key;
     } else if (const auto* stop = std::get_if<tail::Revocation>(&entry.tail);
                stop != nullptr && entry.first.id == 0) {
       REQUIRE(stop->along_with || !stops_.contains(stop->gateway) ||
@@ -273,6 +288,8 @@ class OwnBooks {
   u64 delegation_ = 0;
   WindowNumber window_ = 1;
   __int128 money_;
+  std::vector<PublicKey> keys_;  // by gateway
+  std::map<Position, PublicKey> signers_;
   __int128 nets_ = 0;
   std::map<AccountId, Account> accounts_;
   std::map<GatewayId, Position> stops_;  // in force
@@ -334,7 +351,7 @@ bool begins_with(const Snapshot& whole, const Snapshot& part) {
 }  // namespace
 
 Expected<> check_invariants(TestLedger& test) {
-  OwnBooks books(test.shape().opening, test.shape().version);
+  OwnBooks books(test.shape().opening, test.shape().version, test.founding_keys());
   LedgerState applied = test.first_state();
   LedgerReplay replay(test.first_state());
   for (Position position = 0; position < test.journal().size(); ++position) {

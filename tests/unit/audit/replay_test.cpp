@@ -76,7 +76,7 @@ TEST(Replays, AgreeWithTheFileOfCases) {
       ASSERT_TRUE(from_hex(step["bytes"].get<std::string>(), bytes));
       const Entry entry = decode_entry(bytes).value();
       const auto applied = replay.apply(bytes);
-      const bool is_later = entry.tail == EntryTail(tail::Version{4}) && entry.verdict == Verdict::ok;
+      const bool is_later = entry.tail == EntryTail(tail::Version{5}) && entry.verdict == Verdict::ok;
       ASSERT_THAT(applied ? "none" : applied.error().message, HasSubstr(is_later ? "later release" : "none"));
       types.insert(entry.type());
     } else if (step["step"] == "end") {

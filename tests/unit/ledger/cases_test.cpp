@@ -704,11 +704,12 @@ TEST_F(LedgerCases, TheVersionRisesByOneAndThisReleaseThenStops) {
   EXPECT_EQ(order(RaiseVersion{2}), invalid);
   EXPECT_EQ(order(RaiseVersion{4}), invalid);
   EXPECT_EQ(order(RaiseVersion{3}), ok);
-  EXPECT_TRUE(test.ledger().is_runnable());
   EXPECT_EQ(order(RaiseVersion{4}), ok);
+  EXPECT_TRUE(test.ledger().is_runnable());
+  EXPECT_EQ(order(RaiseVersion{5}), ok);
   EXPECT_FALSE(test.ledger().is_runnable());
   EXPECT_EQ(fakes::ledger_from(fakes::pages_of(test.ledger())).error().message,
-            "the ledger has version 4, which is from a later release");
+            "the ledger has version 5, which is from a later release");
 }
 
 // Members 0 and 1 are listed, with the inboxes 0 and 1. Member 2 is not.
@@ -935,6 +936,109 @@ TEST_F(MemberCases, AFundingThatNamesItsMemberReachesNoOther) {
   EXPECT_EQ(order(FundMember{2, DefundAccount{2, 2}}), ok);
   EXPECT_EQ(row(0).balance, 1000U);
   EXPECT_EQ(row(2).balance, 1003U);
+}
+
+class Version4Cases : public MemberCases {
+ protected:
+  void raise() { EXPECT_EQ(order(RaiseVersion{4}), ok); }
+  Disposition stop(GatewayId gateway) {
+    return test.stop(StopGateway{gateway, test.state().books()[gateway].admissions}).disposition;
+  }
+  // Every command waits until the next block has ended the holds that are due.
+  void expect_expiries(const std::vector<Position>& holds) {
+    const CommandBody body{.calls = {test.call_of(1, {CaptureHold{holds.front()}})}};
+    EXPECT_EQ(test.execute(test.command_of(1, body)).disposition, Disposition::deferred);
+    const u64 before = test.journal().size();
+    test.block();
+    ASSERT_EQ(test.journal().size(), before + holds.size());
+    for (u64 index = 0; index < holds.size(); ++index)
+      EXPECT_EQ(test.entry_at(before + index).tail, EntryTail(tail::Expiry{holds[index]}));
+  }
+};
+
+TEST_F(Version4Cases, AStopOrderEndsItsKeysHoldsAndOffers) {
+  raise();
+  const Position hold = done(0, PlaceHold{{0, 1, 600}, 2'592'000});
+  const Position siblings = done(3, PlaceHold{{3, 1, 5}, 60});
+  const Position offer = done(0, payment(0, 1, 400, 60));
+  EXPECT_EQ(stop(0), Disposition::executed);
+  expect_expiries({hold, offer});
+  EXPECT_EQ(does(1, CaptureHold{hold}), no_open_hold);
+  EXPECT_EQ(does(1, AcceptOffer{offer, 4}), no_open_hold);
+  EXPECT_EQ(row(0).available(), 1000U);
+  done(1, CaptureHold{siblings});
+}
+
+TEST_F(Version4Cases, ARevocationEndsWhatTheKeySignedUnderAnyNumberInAnyBook) {
+  raise();
+  EXPECT_EQ(order(AdmitGateway{6, 0, TestLedger::public_key(0)}), ok);
+  const Position hold = test.call(6, test.call_of(3, {PlaceHold{{0, 1, 7}, 60}})).position;
+  EXPECT_EQ(order(AdmitGateway{6, 0, {9}}), ok);
+  const Position of_new_key = done(6, PlaceHold{{0, 1, 8}, 60});
+  EXPECT_EQ(order(RevokeGateway{0}), ok);
+  expect_expiries({hold});
+  done(1, CaptureHold{of_new_key});
+}
+
+TEST_F(Version4Cases, ASuspensionAndAChangeOfKeysEndNoHold) {
+  raise();
+  const Position hold = done(0, PlaceHold{{0, 1, 7}, 60});
+  EXPECT_EQ(order(ResumeMember{0, suspend(0)}), ok);
+  EXPECT_EQ(order(AdmitGateway{0, 0, {9}}), ok);
+  EXPECT_EQ(stop(0), Disposition::executed);
+  test.block();
+  done(1, CaptureHold{hold});
+}
+
+TEST_F(Version4Cases, AHoldFromBeforeTheRaiseEndsWithAnyKeyOfItsMember) {
+  const Position captured = done(0, PlaceHold{{0, 1, 6}, 60});
+  const Position old = done(0, PlaceHold{{0, 1, 7}, 60});
+  const Position anothers = done(2, PlaceHold{{2, 1, 8}, 60});
+  EXPECT_EQ(order(RevokeGateway{0}), ok);
+  done(1, CaptureHold{captured});
+  raise();
+  EXPECT_EQ(stop(3), Disposition::executed);
+  expect_expiries({old});
+  done(1, CaptureHold{anothers});
+}
+
+TEST_F(Version4Cases, AnOpenHoldTakesUpItsKeysLimitInEveryWindow) {
+  admit(0, TestLedger::public_key(0), {.max_paid = 100});
+  const Position old = done(0, PlaceHold{{0, 1, 30}, 60});
+  test.clerk(CloseWindow{1});
+  raise();
+  const Position hold = done(0, PlaceHold{{0, 1, 70}, 60});
+  EXPECT_EQ(does(0, MakeTransfer{0, 1, 1}), exceeds_quota);
+  test.clerk(CloseWindow{2});
+  EXPECT_EQ(does(0, PlaceHold{{0, 1, 1}, 60}), exceeds_quota);
+  done(1, CaptureHold{hold, 60});
+  done(1, VoidHold{old});
+  EXPECT_EQ(does(0, MakeTransfer{0, 1, 41}), exceeds_quota);
+  done(0, MakeTransfer{0, 1, 40});
+  test.clerk(CloseWindow{3});
+  done(0, MakeTransfer{0, 1, 100});
+}
+
+TEST_F(Version4Cases, OnlyTheTimesSinceAPaymentMakeItsReturnLate) {
+  const auto leap_and_mend = [&](Duration ahead) {
+    const Time now = test.time();
+    test.run(fakes::BlockStart{now + ahead, now + ahead, {Digest{1}}});
+    done(2, MakeTransfer{2, 5, 1});
+    test.run(fakes::BlockStart{now + ahead, now + 1s, {Digest{2}}});
+    EXPECT_EQ(order(SetTime{now}), ok);
+  };
+  const Position first = done(0, MakeTransfer{0, 1, 10});
+  leap_and_mend(days{400});
+  raise();
+  const Position second = done(0, MakeTransfer{0, 1, 10});
+  leap_and_mend(1min);
+  done(1, back(second, 1));
+  leap_and_mend(days{365});
+  const Position third = done(0, MakeTransfer{0, 1, 10});
+  leap_and_mend(1min);
+  EXPECT_EQ(does(1, back(first, 1)), too_late);
+  EXPECT_EQ(does(1, back(second, 1)), too_late);
+  done(1, back(third, 1));
 }
 
 using DelegationCases = LedgerCases;
