@@ -34,15 +34,15 @@ struct Options {
 };
 
 Cluster cluster_for(const Options& options) {
-  return Cluster::from({.version = {options.version},
-                        .seats = std::vector<SeatCharter>(seats),
+  return Cluster::from({.seats = std::vector<SeatCharter>(seats),
                         .operators = {PublicKey{}},
                         .operator_threshold = 1,
                         .opening = {options.accounts, gateways, members, 1'000'000},
                         .max_lease = 20min,
                         .segment_bits = 16,
                         .checkpoint_blocks = 4096,
-                        .checkpoint_operations = 300'000})
+                        .checkpoint_operations = 300'000,
+                        .version = {options.version}})
       .value();
 }
 

@@ -124,7 +124,6 @@ SeatCharter charter_of(const WardenConfig& config, const PublicKey& warden) {
 Genesis draft_genesis(const ClusterPlan& plan, const Thresholds& thresholds, const PlanKeys& keys, const std::vector<WardenConfig>& seats,
                       const Ancestor* ancestor) {
   Genesis genesis{.faults = StatedFaults::of(thresholds),
-                  .version = {plan.ledger_version},
                   .operators = keys.operators,
                   .operator_threshold = plan.operator_threshold,
                   .opening = plan.opening,
@@ -135,7 +134,8 @@ Genesis draft_genesis(const ClusterPlan& plan, const Thresholds& thresholds, con
                   .checkpoint_operations = checkpoint_operations,
                   .gateway_keys = ancestor != nullptr ? ancestor->cluster.genesis().gateway_keys
                                                       : sha256({encode(keys.gateways)}),
-                  .clerk = keys.clerk};
+                  .clerk = keys.clerk,
+                  .version = {plan.ledger_version}};
   if (ancestor != nullptr) {
     genesis.version = ancestor->cluster.genesis().version;
     genesis.descent = ancestor->descent;

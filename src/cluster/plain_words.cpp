@@ -454,8 +454,8 @@ Lines describe(const Descent& descent, const Thresholds& thresholds) {
 }
 
 Lines describe(const Cluster& cluster) {
-  const auto& [salt, faults, version, seats, operators, operator_threshold, opening, max_lease, min_handover_gap,
-               segment_bits, checkpoint_blocks, checkpoint_operations, gateway_keys, clerk, descent, invented] =
+  const auto& [salt, faults, seats, operators, operator_threshold, opening, max_lease, min_handover_gap,
+               segment_bits, checkpoint_blocks, checkpoint_operations, gateway_keys, clerk, descent, invented, version] =
       cluster.genesis();
   const auto& [accounts, gateways, institutions, balance] = opening;
   Lines lines;
