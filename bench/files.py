@@ -61,7 +61,7 @@ def main() -> None:
     parser.add_argument("--entries", type=int, default=1_000_000)
     entries = parser.parse_args().entries
     with tempfile.TemporaryDirectory() as home:
-        cluster = Cluster(Path(home), shape=Shape(accounts=16, gateways=8, institutions=4, opening_balance=10**12), version=3)
+        cluster = Cluster(Path(home), shape=Shape(accounts=16, gateways=8, institutions=4, opening_balance=10**12))
         try:
             cluster.up()
             measure(cluster, entries)

@@ -84,8 +84,6 @@ def under_load(url: str, kind: str, *flags: str) -> dict[str, float]:
 
 def found(cluster: Path) -> None:
     run(KEELHOLD, "up", "--dir", cluster, "--detach", "--json", *SHAPE, "--gateways", "600", "--opening-balance", str(10**12))
-    while subprocess.run([KEELHOLD, "admin", "raise-version", "--dir", cluster, "--to", "3"], capture_output=True).returncode != 0:
-        time.sleep(1)
     (cluster / "envelope-keys").mkdir()
     for member, routing in enumerate(ROUTING):
         key = run(KEELHOLD, "admin", "make-key", "--json", cluster / "envelope-keys" / routing)["public_key"]

@@ -37,7 +37,7 @@ def parse_options():
     parser.add_argument("--rate", type=int, default=30_000)
     parser.add_argument("--seconds", type=int, default=30)
     parser.add_argument("--batch", type=int, default=1)
-    parser.add_argument("--ledger-version", type=int, default=2, help="raised to this before the load; release 0.3 has only 2")
+    parser.add_argument("--ledger-version", type=int, help="by default the newest")
     parser.add_argument("--bench-flag", action="append", default=[], metavar="FLAG", help="as in --bench-flag=--x=y")
     parser.add_argument("--before", action="append", default=[], metavar="ACTION", help="before the load begins")
     parser.add_argument("--at", action="append", default=[], nargs=2, metavar=("SECONDS", "ACTION"))

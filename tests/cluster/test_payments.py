@@ -18,6 +18,7 @@ from test_readme import run_page  # noqa: F401
 
 ADA = {"routing": ROUTING[1], "account": "0012345-X", "name": "Ada Bÿron"}
 GRACE = {"account": "0099887766", "name": "Grace Höpper"}
+BANK = Shape(accounts=16, gateways=8, institutions=4, opening_balance=10_000)
 
 
 def payment(amount: int, **more) -> dict:
@@ -32,17 +33,18 @@ def offered(gateway, amount: int) -> str:
 
 @pytest.fixture
 def bank(new_cluster):
-    return new_cluster(shape=Shape(accounts=16, gateways=8, institutions=4, opening_balance=10_000))
+    return new_cluster(shape=BANK)
 
 
-def test_payments_and_offers_over_http(bank, new_gateway):
+def test_payments_and_offers_over_http(new_cluster, new_gateway):
+    bank = new_cluster(shape=BANK, version=2)
     homes = [own_machine(bank, f"member{number}", number) for number in (0, 1)]
     payer, payee = (new_gateway(bank, "--gateway", number, "--key", home / "key", directory=home) for number, home in enumerate(homes))
     answer = {"answers": [{"payment": "0", "credit": "5"}]}
     assert said(payer.post("/v1/payments", "a", payment(1))) == said(payer.get("/v1/members")) == "ledger-version"
     assert said(payee.post("/v1/answers", "a", answer)) == "ledger-version"
     assert "version 3" in list_member(bank, 2, check=False)["error"]
-    bank.raise_version(3)
+    bank.raise_version()
     assert said(payer.post("/v1/payments", "a", payment(1))) == "not-listed"
     for member, home in enumerate(homes):
         list_member(bank, member, home)

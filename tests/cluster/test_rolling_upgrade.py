@@ -84,9 +84,11 @@ def longest_wait(load):
 
 
 @needs_release
-def test_a_cluster_of_the_last_release_rolls_over_while_gateways_of_both_pay(troubled_cluster, new_gateway):
-    old = release_at("7164d066")
-    cluster = troubled_cluster(program=old, rebuild_period="40s", shape=Shape(accounts=2000, gateways=204, opening_balance=10**9))
+@pytest.mark.parametrize("commit, version, its_newest", [("7164d066", 2, 2), ("fe86f21e", 2, 3), ("fe86f21e", 3, 3)])
+def test_a_cluster_of_the_last_release_rolls_over_while_gateways_of_both_pay(troubled_cluster, new_gateway, commit, version, its_newest):
+    old = release_at(commit)
+    cluster = troubled_cluster(program=old, version=version, rebuild_period="40s",
+                               shape=Shape(accounts=2000, gateways=204, opening_balance=10**9))
     office = Office(cluster, KEELHOLD)
     gateways, book = two_gateways(cluster, new_gateway)
     gateways[0].restart_with(old)
@@ -94,12 +96,12 @@ def test_a_cluster_of_the_last_release_rolls_over_while_gateways_of_both_pay(tro
 
     for seat in range(4):
         office.restart(seat, KEELHOLD)
-    assert "is not ready for version 3" in office("admin", "raise-version", "--to", 3, check=False).stderr
+    assert "is not ready for version" in office("admin", "raise-version", "--to", its_newest + 1, check=False).stderr
     office("admin", "approve-images", "--images", BUILD / "images")
-    wait_until("a period's rebuilds leave only this release", lambda: "every seat can run version 3" in office("status").stdout)
+    wait_until("a period's rebuilds leave only this release", lambda: "every seat can run version 4" in office("status").stdout)
     office.restart(2, old)
     office.restart(2, KEELHOLD)
-    cluster.raise_version(3)
+    cluster.raise_version()
     for seat in range(4):
         cluster.rebuild(seat)
     cluster.wait_for_progress()
@@ -119,7 +121,7 @@ def test_a_cluster_of_the_last_release_rolls_over_while_gateways_of_both_pay(tro
 def test_an_upgrade_rolls_under_load_and_peak_waits_stay_below_a_second(troubled_cluster, new_gateway):
     next_release.build()
     old, new = KEELHOLD, next_release.KEELHOLD
-    cluster = troubled_cluster(version=3, rebuild_period="60s", shape=Shape(accounts=2000, gateways=204, opening_balance=10**9))
+    cluster = troubled_cluster(rebuild_period="60s", shape=Shape(accounts=2000, gateways=204, opening_balance=10**9))
     office = Office(cluster, new)
     status, restart = office.status, office.restart
     gateways, book = two_gateways(cluster, new_gateway)
@@ -127,7 +129,7 @@ def test_an_upgrade_rolls_under_load_and_peak_waits_stay_below_a_second(troubled
 
     for seat in range(4):
         restart(seat, new)
-    assert "the replica on seat0" in office("admin", "raise-version", "--to", 4, check=False).stderr
+    assert "the replica on seat0" in office("admin", "raise-version", "--to", 5, check=False).stderr
     office("admin", "approve-images", "--images", next_release.IMAGES)
     wait_until("a period's rebuilds leave only the next release",
                lambda: all(one["releases"] == next_release.NAME for one in status()["seats"]))
@@ -135,13 +137,13 @@ def test_an_upgrade_rolls_under_load_and_peak_waits_stay_below_a_second(troubled
     # Until the version is raised, a seat can go back.
     restart(2, old)
     wait_until("only that seat lacks the new field", lambda: [one.get("added") for one in status()["seats"]] == [7, 7, 0, 7])
-    assert "seat 2 is not ready for version 4: the warden" in office("admin", "raise-version", "--to", 4, check=False).stderr
+    assert "seat 2 is not ready for version 5: the warden" in office("admin", "raise-version", "--to", 5, check=False).stderr
     restart(2, new)
 
     gateways[0].restart_with(new)
-    assert "ledger version 3, and every seat can run version 4" in office("status").stdout
-    office("admin", "raise-version", "--to", 4)
-    wait_until("the old release's command sees it too", lambda: (cluster.status()["ledger"] or {}).get("version") == 4)
+    assert "ledger version 4, and every seat can run version 5" in office("status").stdout
+    office("admin", "raise-version", "--to", 5)
+    wait_until("the old release's command sees it too", lambda: (cluster.status()["ledger"] or {}).get("version") == 5)
     cluster.rebuild(1)
     gateways[1].restart_with(new)
     cluster.wait_for_progress()

@@ -31,8 +31,6 @@ class ClearingHouse:
         self.orders, self.windows, self.traders, self.followers = [], [], [], []
         self.keys = []  # the files of the gateways that were admitted, by their numbers
         self.is_routed = is_routed
-        if is_routed:
-            self.insist("raise-version", "--to", 3)
         for index in range(TRADERS):
             member, book = first_member + index, run.gateways + index
             self.traders.append(trader := (ListedTrader if is_routed else Trader)(run, member, book, serve(book, self.admit(member, book))))

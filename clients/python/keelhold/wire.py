@@ -16,6 +16,7 @@ SIGNATURE = 64
 IPV6_MARK = 0xffffffff
 RENUMBERING_TAG = b"\2"
 FAULTS_TAG = b"\xff"
+VERSION_TAG = b"\xfe"
 
 
 class Malformed(Exception):
@@ -184,6 +185,8 @@ def read_genesis(reader: Reader) -> Genesis:
     reader.unpack("Q Q 32s 32s")  # two triggers of checkpoints, the gateways' keys, the clerk
     leaps = _read_leaps_of_descent(reader) if reader.flag() else []
     _seed, segments, _ends = reader.unpack("Q Q q") if reader.flag() else (0, 0, 0)
+    if reader.skip(VERSION_TAG):
+        reader.number("H")  # at which the ledger opened
     return Genesis(wardens, operators, threshold, max_lease, segments << segment_bits, reader.digest_since(start, "keelhold/genesis/1"),
                    leaps, faults)
 

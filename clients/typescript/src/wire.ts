@@ -107,6 +107,7 @@ function readSeats(r: Reader) {
 }
 
 const RENUMBERING_TAG = 2;
+const VERSION_TAG = 0xfe;
 
 function readRenumbering(r: Reader) {
   return {
@@ -150,6 +151,7 @@ export function readGenesis(r: Reader) {
     clerk: r.key(),
     descent: r.optional(() => readDescent(r)),
     invented: r.optional(() => ({ seed: r.u64(), segments: r.u64(), ends: r.microseconds() })),
+    openingVersion: r.skip(VERSION_TAG) ? r.u16() : 2,
   }));
 }
 
