@@ -67,8 +67,12 @@ function(keelhold_prelink target)
   set(script ${PROJECT_SOURCE_DIR}/scripts/prelink)
   file(STRINGS ${PROJECT_SOURCE_DIR}/src/os/config_file.hpp format REGEX "stored_format = ")
   string(REGEX REPLACE ".* = ([0-9]+).*" "\\1" format "${format}")
+  set(versions ${PROJECT_SOURCE_DIR}/src/protocol/clearing.hpp)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${versions})
+  file(STRINGS ${versions} ledger REGEX "newest_ledger_version = ")
+  string(REGEX REPLACE ".* = ([0-9]+).*" "\\1" ledger "${ledger}")
   set_target_properties(${target} PROPERTIES
-    SUFFIX .o CXX_LINKER_LAUNCHER "${script};${seat_group};${format}" LINK_DEPENDS ${script})
+    SUFFIX .o CXX_LINKER_LAUNCHER "${script};${seat_group};${format};${ledger}" LINK_DEPENDS ${script})
 endfunction()
 
 # Each allocator is an archive, which is linked whole. The C library's own needs an empty one.

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <charconv>
+#include <cstring>
 #include <future>
 #include <mutex>
 #include <set>
@@ -181,6 +183,22 @@ Expected<> check_links(const Compilation& compilation, bool is_drill,
   return {};
 }
 
+// scripts/prelink marks each program. Those of 0.4.0 and earlier have no mark, but only one that runs
+// version 3 knows the domain under which a delegation is signed.
+LedgerVersion newest_version_of(ByteView object) {
+  const auto after = [&](std::string_view text) -> std::optional<ByteView> {
+    const auto* found = static_cast<const u8*>(::memmem(object.data(), object.size(), text.data(), text.size()));
+    if (found == nullptr) return std::nullopt;
+    return object.subspan(found - object.data() + text.size());
+  };
+  const auto digits = after("keelhold_runs_ledger_");
+  if (!digits) return after(Delegation::domain) ? 3 : 2;
+  const auto* first = reinterpret_cast<const char*>(digits->data());
+  LedgerVersion version = 0;
+  std::from_chars(first, first + digits->size(), version);
+  return version;
+}
+
 // Whether the store's file, sound or not, is there and holds anything but `list`.
 bool holds_other_list(const fs::path& store, const ImageList& list) {
   const auto bytes = load_file(store / approval_name, max_approval_bytes);
@@ -260,6 +278,28 @@ Expected<> check_runnable(const fs::path& source, bool is_drill) {
       return load_file(source / compilation.name / file.name, max_program_bytes);
     });
   });
+}
+
+Expected<LedgerVersion> newest_version_run_by(const ImageList& list, const fs::path& store) {
+  LedgerVersion newest = std::numeric_limits<LedgerVersion>::max();
+  for (const Compilation& compilation : list.compilations) {
+    for (const ImageFile& file : compilation.programs) {
+      const auto object = load_approved(store, file);
+      KEELHOLD_TRY(object);
+      newest = std::min(newest, newest_version_of(*object));
+    }
+  }
+  return newest;
+}
+
+Expected<> check_runs_version(const ImageList& list, const fs::path& store, LedgerVersion version) {
+  const auto newest = newest_version_run_by(list, store);
+  KEELHOLD_TRY(newest);
+  if (*newest >= version) return {};
+  return failure(
+      "these images run the ledger only up to version {}, so at version {} they would stop every payment: "
+      "name a later release's",
+      *newest, version);
 }
 
 Expected<> install_approval(const Cluster& cluster, const Approval& approval, const fs::path& store) {

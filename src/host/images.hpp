@@ -54,6 +54,12 @@ Expected<> check_runnable(const ImageList& list, const std::filesystem::path& st
 // The same for images that are not filed yet.
 Expected<> check_runnable(const std::filesystem::path& source, bool is_drill);
 
+// The newest version of the ledger that every program of the list runs. The store must have them.
+Expected<LedgerVersion> newest_version_run_by(const ImageList& list, const std::filesystem::path& store);
+// Fails unless that is `version` or a later one.
+Expected<> check_runs_version(const ImageList& list, const std::filesystem::path& store,
+                              LedgerVersion version);
+
 // Puts a signed list in force if the store has its very programs, and removes those that it leaves out.
 Expected<> install_approval(const Cluster& cluster, const Approval& approval,
                             const std::filesystem::path& store);

@@ -30,9 +30,9 @@ def images_for_groups(source, target, groups):
     return target
 
 
-def small_images(target, prefix, groups=SEAT_GROUPS):
-    """Programs that link and do nothing, for a cluster that is not started on them."""
-    source = 'char marks[] = "keelhold_seat_group_0 keelhold_stores_format_3_"; int main(void) { return 0; }'
+def small_images(target, prefix, groups=SEAT_GROUPS, marks="keelhold_runs_ledger_999_"):
+    """Programs that link and do nothing, for a cluster that is not started on them. `marks` tell which ledgers they run."""
+    source = f'char marks[] = "keelhold_seat_group_0 keelhold_stores_format_3_ {marks}"; int main(void) {{ return 0; }}'
     program = subprocess.run(["clang-19", "-fPIE", "-c", "-xc", "-", "-o", "-"], input=source.encode(),
                              capture_output=True, check=True).stdout
     for group in range(groups):
