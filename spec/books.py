@@ -11,7 +11,8 @@ whatever other books do. A gateway's cache and process are one value, so a copy 
 memory at once. With TICKS, keys are kept for one tick, and key 1 is a dated key, whose date may lie ahead.
 With SET_BACK=1, operators may once set the ledger's time back to 0. With FAR=1 the dated key is key 0, and lies so far ahead
 that it is paid like a text at first. With KEEPS=n the ledger may be raised to version 3 at any moment. It then keeps up to n
-calls that have left the ring, until a call's read_to has passed them.
+calls that have left the ring, until a call's read_to has passed them. With OUTBOX=1, key 0 was paid before the journal began, and
+no gateway has the outbox. With AWAITS=1, a gateway remembers one command for key 0 that has no answer yet.
 """
 
 import random
@@ -22,7 +23,8 @@ from itertools import permutations, product
 from typing import NamedTuple
 
 HOLDS = ["KEYS=1 FAULTS=1 TICKS=0", "KEYS=2 FAULTS=0 TICKS=0", "KEYS=1 FAULTS=0 TICKS=2", "KEYS=1 FAULTS=0 TICKS=3 FAR=1",
-         "KEYS=1 FAULTS=1 TICKS=0 KEEPS=1", "KEYS=2 FAULTS=0 TICKS=0 KEEPS=1"]
+         "KEYS=1 FAULTS=1 TICKS=0 KEEPS=1", "KEYS=2 FAULTS=0 TICKS=0 KEEPS=1", "KEYS=1 FAULTS=0 TICKS=3 FAR=1 OUTBOX=1",
+         "KEYS=2 FAULTS=0 TICKS=0 AWAITS=1", "KEYS=1 FAULTS=0 TICKS=2 AWAITS=1"]
 ONE_KEY, ONE_FAULT, TWO_KEYS_AND_A_FAULT = "KEYS=1 FAULTS=0 TICKS=0", "KEYS=1 FAULTS=1 TICKS=0", "KEYS=2 FAULTS=1 TICKS=0"
 # Each rule, the size at which it is broken, and what is done in its place.
 BREAKS = {
@@ -49,6 +51,9 @@ BREAKS = {
     "no_future_dates": ("KEYS=2 FAULTS=0 TICKS=1", "a dated key is paid before its date"),
     "set_back": ("KEYS=2 FAULTS=0 TICKS=1 SET_BACK=1", "a key's date counts although the time has been set back across it"),
     "far_dates": ("KEYS=1 FAULTS=0 TICKS=1 FAR=1", "a key that may have been paid like a text is sought from its date on"),
+    "one_date": ("KEYS=1 FAULTS=0 TICKS=1 FAR=1 OUTBOX=1", "a key that is paid like a text counts as later than the outbox by its date"),
+    "awaited_ids": ("KEYS=2 FAULTS=0 TICKS=0 AWAITS=1", "a gateway reads ids from history that its own command's answer may bring"),
+    "needed_calls": ("KEYS=1 FAULTS=0 TICKS=2 AWAITS=1", "a cache forgets calls that a key which awaits its answer needs"),
     "keeping": (f"{ONE_KEY} KEEPS=1", "a call that leaves the ring is forgotten"),
     "kept_keys": (f"{ONE_KEY} KEEPS=1", "the ledger does not look the key up among the kept calls"),
     "kept_calls_cover": ("KEYS=2 FAULTS=0 TICKS=0 KEEPS=1", "a key that is not among the kept calls is new, whatever lies before them"),
@@ -96,6 +101,7 @@ class Gateway(NamedTuple):
     is_whole: bool = False
     waiting: Calls = ()
     set_back_from: int = 0  # whatever tells it of a later id tells it this too
+    awaited: tuple[tuple[Call, int], ...] = ()  # with the book's last id when it was signed
 
 
 class World(NamedTuple):
@@ -147,6 +153,10 @@ def read_back(world: World, gateway: Gateway) -> Gateway:
     return gateway if gateway.is_whole else gateway._replace(cache=older[-1:] + gateway.cache, is_whole=len(older) <= 1)
 
 
+def reaches(gateway: Gateway, since: int) -> bool:
+    return gateway.is_whole or bool(gateway.cache and gateway.cache[0].time < since)
+
+
 def with_gateways(world: World, gateways: Iterable[Gateway]) -> World:
     return world._replace(gateways=tuple(sorted(gateways)))
 
@@ -167,6 +177,8 @@ class Model:
         self.sets_back = numbers.get("SET_BACK", 0)
         self.is_far = numbers.get("FAR", 0)
         self.keeps = numbers.get("KEEPS", 0)
+        self.has_outbox = numbers.get("OUTBOX", 0)
+        self.awaits = numbers.get("AWAITS", 0)
         self.dated_key, self.date = (0, UNDATED_LEAD + 1) if self.is_far else (1, 1)
         self.max_at_doors = 4 if self.walks else 2
         self.broken = next((word.removeprefix("BREAK_") for word in words if word.startswith("BREAK_")), "")
@@ -238,7 +250,7 @@ class Model:
         return world._replace(journal=world.journal + (Entry(first, first + size(contents) - 1, key, contents, is_paid, world.time),))
 
     def pay(self, world: World, call: Call, is_paid: bool = True) -> World:
-        if self.binding(world, call.key, call.since):
+        if self.binding(world, call.key, call.since) or (self.has_outbox and call.key == 0 and call.since == 0):
             raise Broken("ONE_VERDICT_FOR_A_KEY")
         if call.is_old:
             raise Broken("NOTHING_OUTLIVES_AN_ADMISSION")
@@ -302,12 +314,15 @@ class Model:
         trusts_date &= not_before <= world.time - KEPT_TICKS + UNDATED_LEAD or self.broken == "far_dates"
         since = not_before if trusts_date else max(0, world.time - KEPT_TICKS)
         reach = since + (self.broken == "reach")
-        if not (gateway.is_whole or (gateway.cache and gateway.cache[0].time < reach) or self.broken == "warm_cache"):
+        if not (reaches(gateway, reach) or self.broken == "warm_cache"):
             return None
         if found := [entry for entry in self.find(gateway.cache, key, contents) if entry.time >= reach]:
             self.answer(world, key, contents, since, found[-1 if self.broken == "oldest_entry" else 0].first)
             return gateway
-        if world.time < not_before <= world.time + UNDATED_LEAD and self.broken != "no_future_dates":
+        paid_from = 0 if not_before > world.time + UNDATED_LEAD else not_before
+        if self.has_outbox and world.time <= KEPT_TICKS and (not_before if self.broken == "one_date" else paid_from) == 0:
+            return None
+        if world.time < paid_from and self.broken != "no_future_dates":
             return None
         read_to = 999 if self.broken == "random_keys_read" else gateway.end
         return gateway._replace(waiting=(Call(key, contents, read_to, gateway.admission, since, False),))
@@ -319,6 +334,18 @@ class Model:
         def is_sent(key: int, contents: int) -> World:
             return becomes(self.take_in(world, gateway, key, contents))
 
+        def signs(call: Call, at_doors: Calls) -> World:
+            for own, after in gateway.awaited:
+                if any(row.key == own.key and max(after, forgotten_to(world)) < row.last <= call.read_to for row in world.journal):
+                    raise Broken("AN_AWAITED_ANSWER_IS_KEPT")
+            awaited = gateway.awaited or (((call, last_id(world.journal)),) if self.awaits and call[:2] == (0, SINGLE) else ())
+            return becomes(gateway._replace(waiting=(), awaited=awaited), world._replace(at_doors=at_doors))
+
+        def is_answered(call: Call) -> World:
+            if self.judge(world, call) == "behind" and not reaches(gateway, call.since):
+                raise Broken("A_WAITING_KEY_STAYS_WARM")
+            return becomes(gateway._replace(awaited=()))
+
         yield ("meets the cluster",), lambda: becomes(self.meet(world, gateway))
         if world.faults:
             faulty = world._replace(faults=world.faults - 1)
@@ -328,12 +355,19 @@ class Model:
                 yield ("loses a record",), partial(becomes, gateway._replace(cache=gateway.cache[1:]), faulty)
         if gateway.cluster != world.cluster:
             return
-        yield ("reads the next call",), lambda: becomes(read_on(world, gateway))
+        # Once the ledger has forgotten an id, calls come back `behind`, and it is read whatever is awaited.
+        if all(gateway.end < max(after, forgotten_to(world)) for _, after in gateway.awaited) or self.broken == "awaited_ids":
+            yield ("reads the next call",), lambda: becomes(read_on(world, gateway))
+        for call, _ in gateway.awaited:
+            yield ("gets its answer",), partial(is_answered, call)
         yield ("reads an older call",), lambda: becomes(read_back(world, gateway))
         if self.broken == "no_gaps":
             yield ("reads a later call",), lambda: becomes(read_on(world, gateway, 1))
         if self.ticks and len(gateway.cache) > 1:
-            yield ("forgets its oldest call",), lambda: becomes(gateway._replace(cache=gateway.cache[1:], is_whole=False))
+            shorter = gateway._replace(cache=gateway.cache[1:], is_whole=False)
+            needing = gateway.waiting + tuple(call for call, _ in gateway.awaited) if self.awaits else ()
+            if all(reaches(shorter, call.since) for call in needing) or self.broken == "needed_calls":
+                yield ("forgets its oldest call",), partial(becomes, shorter)
         for key, contents in [(0, BATCH)] + [(key, SINGLE) for key in range(self.keys)]:
             yield ("is sent the key and contents", key, contents), partial(is_sent, key, contents)
         for call in gateway.waiting:
@@ -342,7 +376,7 @@ class Model:
             choices = [calls] if len(calls) <= self.max_at_doors else [
                 tuple(one for one in calls if one != gone) for gone in world.at_doors]
             for kept in choices:
-                yield ("signs", call), partial(becomes, gateway._replace(waiting=()), world._replace(at_doors=kept))
+                yield ("signs", call), partial(signs, call, kept)
 
     # ---- The search ----
 
@@ -419,7 +453,7 @@ class Model:
                     if (after := step()) in came_from or (after := self.pruned(after)) in came_from:
                         continue
                     for gateway in () if self.broken else after.gateways:
-                        alone = after._replace(at_doors=(), faults=0, gateways=(gateway._replace(waiting=()),))
+                        alone = after._replace(at_doors=(), faults=0, gateways=(gateway._replace(waiting=(), awaited=()),))
                         if alone not in able:
                             self.check_progress(alone)
                             able.add(alone)

@@ -29,5 +29,16 @@ TEST(KeysOfAnOutbox, NoneThatMayBeOneIsPaidUnlessTheCallerHasChecked) {
   EXPECT_EQ(process.pay(request_of("fees")).status, PayStatus::decided);
 }
 
+TEST(KeysOfAnOutbox, AHashThatLooksLikeAUuidV7MayBeOne) {
+  PayerWorld world(100);
+  world.outbox_ended = world.scheduler.now();
+  PayerProcess process(world, nullptr);
+  process.meet_cluster();
+  const std::string soon = uuid_v7(world.scheduler.now() + std::chrono::days{63}, 1);
+  for (const std::string& key : {std::string("c4ca4238-a0b9-7382-8dcc-509a6f75849b"), soon})
+    EXPECT_EQ(process.pay(request_of(key)).status, PayStatus::may_be_old) << key;
+  EXPECT_EQ(world.last_id(), 0U);
+}
+
 }  // namespace
 }  // namespace keelhold::fakes

@@ -140,7 +140,7 @@ void PayerProcess::send(u64 admissions, const CommandBody& body, OnResult done, 
     *waiting = nullptr;
   });
   copy(first, !world_.doors.loses_first_result);
-  if (world_.doors.loses_first_result) copy(first + 50ms, true);
+  if (world_.doors.loses_first_result) copy(first + world_.doors.copy_delay, true);
   while (random.percent(world_.doors.replayed_percent)) copy(delay(), true);
 }
 

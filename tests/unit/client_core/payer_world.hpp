@@ -19,6 +19,7 @@ struct DoorFaults {
   u64 replayed_percent = 0;    // of commands, and again of each copy
   u64 short_page_percent = 0;  // of pages
   bool loses_first_result = false;
+  Duration copy_delay = 50ms;  // of the copy that is then answered
 };
 
 class PayerWorld {
