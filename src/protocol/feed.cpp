@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "protocol/open_sides.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -22,12 +24,6 @@ bool advance(BookAfter& place, const PageEntry& entry, MemberId member) {
 
 bool advance(EntriesFrom& place, const PageEntry& entry, MemberId /*member*/) {
   return entry.position == place.position++;
-}
-
-// A server that sealed the member's own side could hide an id or a back-pointer.
-bool is_open_to(const EntryView& view, MemberId member) {
-  return view.head.names(member) && view.head.is_first(member) == (view.first_side() != nullptr) &&
-         view.head.is_second(member) == (view.second_side() != nullptr);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "client/core/statement_walk.hpp"
 
+#include "protocol/open_sides.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -22,10 +24,9 @@ std::optional<Entry> payment_in(const ShownEntry& shown) {
   return std::move(*entry);
 }
 
-// Within one member, the account's side may be the second, and the id is on the first.
-bool hides_id(const ShownEntry& shown, std::optional<MemberId> member) {
+bool has_wrong_sides(const ShownEntry& shown, std::optional<MemberId> member) {
   const auto* view = std::get_if<EntryView>(&shown);
-  return view != nullptr && member && view->head.is_first(*member) && view->first_side() == nullptr;
+  return view != nullptr && member && !is_open_to(*view, *member);
 }
 
 struct Walk {
@@ -60,7 +61,7 @@ struct Walk {
     for (const ProvenEntry& proven : page) {
       if (proven.position != chain.back() || !is_included(proven, attested->header)) return false;
       const auto previous = previous_on_statement(proven.entry, request.account);
-      if (!previous || hides_id(proven.entry, link.member())) return false;
+      if (!previous || has_wrong_sides(proven.entry, link.member())) return false;
       chain.push_back(*previous);
     }
     for (std::size_t index = 0; index < page.size() && !is_finished(); ++index, ++entries_taken) {
