@@ -80,7 +80,7 @@ class CallRun {
   Expected<> ask_about(const std::string& name, const TransferName& told);
 
  private:
-  Expected<> prepare(const std::string& key);
+  Expected<> prepare(const std::string& key, BookPayer& payer);
   Expected<> check_is_default_book(const std::string& key);
   Expected<> refuse_to_repeat(const std::string& key, const PayAnswer& answer);
   Expected<> refuse_to_repeat_old_run(const OldRuns& runs);
@@ -117,10 +117,12 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key, bool is_boo
   if (!given_key) KEELHOLD_TRY(noted);
   const std::optional<std::string> known_key = given_key ? given_key : *noted;
   auto& [client, gateway, payments] = acting_;
+  const auto date = known_key ? date_of_key(*known_key) : std::nullopt;
   BookPayer& payer = gateway.open_book({.book = book_,
                                         .reach = max_key_lead,
                                         .has_only_new_keys = !known_key,
                                         .keys_never_expire = true,
+                                        .keys_begin = date ? *date - max_key_lead : Time{},
                                         .checks_old_keys = true});
   if (given_key && !is_book_named && !UntoldTransfer::is_noted(local_.state_directory(), book_, *given_key))
     KEELHOLD_TRY(check_is_default_book(*given_key));
@@ -135,7 +137,7 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key, bool is_boo
     KEELHOLD_TRY(given_key ? runs->check_is_new(*given_key) : refuse_to_repeat_old_run(*runs));
   }
   const std::string key = known_key.value_or(new_dated_key(client.loop()));
-  KEELHOLD_TRY(prepare(key));
+  KEELHOLD_TRY(prepare(key, payer));
   if (!known_key) KEELHOLD_TRY(untold_->note(key));
   PayAnswer answer;
   bool is_answered = false;
@@ -179,15 +181,16 @@ Expected<> CallRun::pay(const std::optional<std::string>& given_key, bool is_boo
 }
 
 // What version 3 adds takes a member that is listed, and a payment takes an envelope.
-Expected<> CallRun::prepare(const std::string& key) {
+Expected<> CallRun::prepare(const std::string& key, BookPayer& payer) {
   if (!needs_version_3(operation_)) return {};
   auto ready = acting_.await<std::monostate>(
       [&](auto done) { acting_.payments.directory().check_listed(deadline_, std::move(done)); });
   if (ready && order_) {
     const KeyDigest call = key_digest(local_.cluster().ledger_id(), book_, key);
     ready = acting_
-                .await<MakePayment>(
-                    [&](auto done) { acting_.payments.seal(*order_, call, deadline_, std::move(done)); })
+                .await<MakePayment>([&](auto done) {
+                  acting_.payments.seal_or_recall(*order_, payer, call, deadline_, std::move(done));
+                })
                 .map([this](MakePayment sealed) {
                   operation_ = std::move(sealed);
                   return std::monostate{};

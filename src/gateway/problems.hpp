@@ -41,6 +41,9 @@ inline constexpr ProblemType outbox_unsafe{503, "outbox-unsafe",
 
 namespace keelhold {
 
+// Ends a refusal that a sibling, or this gateway a moment later, may not give.
+inline constexpr std::string_view keep_the_key = "Another attempt may have paid, or may yet: keep the key.";
+
 // For quoting a part of a request in a problem's detail.
 inline std::string_view shortened(std::string_view text) {
   return text.substr(0, 200);

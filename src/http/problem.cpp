@@ -10,6 +10,7 @@ HttpResponse Problem::response(HttpHeaders headers) const {
                               {"status", type.status},
                               {"detail", detail}};
   if (!pointer.empty()) body["pointer"] = pointer;
+  if (is_final) body["final"] = true;
   // The detail may quote a request, which need not be UTF-8.
   const std::string text = body.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
   return {type.status, "application/problem+json", text + '\n', std::move(headers)};

@@ -18,6 +18,8 @@ struct Problem {
   ProblemType type;
   std::string detail;   // what to change
   std::string pointer;  // to the part of a JSON body that is at fault, if one is
+  // Every copy of the request is refused too, whatever the ledger comes to hold. For types that leave it open.
+  bool is_final = false;
 
   HttpResponse response(HttpHeaders headers = {}) const;
 };

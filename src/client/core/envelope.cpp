@@ -26,7 +26,15 @@ struct EnvelopeSecret {
   PublicKey payer_key{};
   PublicKey payee_key{};
   SharedSecret shared{};
-  bool is_for_nonces = false;
+  u8 purpose = 0;
+};
+
+struct NonceInput {
+  static constexpr std::string_view domain = "keelhold/envelope-nonce";
+
+  Digest secret{};
+  KeyDigest call{};
+  Digest sealed{};
 };
 
 // Whoever copies an envelope into a payment of its own must not make the payee show those names.
@@ -88,61 +96,62 @@ bool is_envelope_key(const PublicKey& key) {
 }
 
 bool EnvelopeKeys::has(const PublicKey& key) {
-  if (!held_.contains(key)) reload();
+  if (!held_.contains(key)) look_for({key});
   return held_.contains(key);
 }
 
-void EnvelopeKeys::reload() {
-  if (runtime_.now() < next_load_) return;
+void EnvelopeKeys::look_for(std::initializer_list<PublicKey> keys) {
+  if (missed_.size() >= max_secrets) missed_.clear();
+  const std::size_t known = missed_.size();
+  missed_.insert(keys);
+  if (missed_.size() == known && runtime_.now() < next_load_) return;
   next_load_ = runtime_.now() + load_interval;
   for (const SigningKey& key : load_()) held_.emplace(key.public_key(), key);
 }
 
-const EnvelopeKeys::Secrets* EnvelopeKeys::secrets_of(const PublicKey& payer_key,
-                                                      const PublicKey& payee_key) {
+const Digest* EnvelopeKeys::secret_of(const PublicKey& payer_key, const PublicKey& payee_key) {
   const std::pair keys(payer_key, payee_key);
   if (const auto found = secrets_.find(keys); found != secrets_.end()) return &found->second;
-  if (!held_.contains(payer_key) && !held_.contains(payee_key)) reload();
+  if (!held_.contains(payer_key) && !held_.contains(payee_key)) look_for({payer_key, payee_key});
   const bool is_payer = held_.contains(payer_key);
   const auto own = held_.find(is_payer ? payer_key : payee_key);
   const auto shared = own != held_.end() ? own->second.agree(is_payer ? payee_key : payer_key) : std::nullopt;
   if (!shared) return nullptr;
   if (secrets_.size() == max_secrets) secrets_.clear();
-  return &(secrets_[keys] = {digest_of(EnvelopeSecret{ledger_, payer_key, payee_key, *shared, false}),
-                             digest_of(EnvelopeSecret{ledger_, payer_key, payee_key, *shared, true})});
+  return &(secrets_[keys] = digest_of(EnvelopeSecret{ledger_, payer_key, payee_key, *shared}));
 }
 
 // The nonce is a keyed hash of all that is sealed, so no two contents share one, even in a process that has
-// been restored with its memory.
+// been restored with its memory. Its key is the payer's alone, or the payee could try guesses of the call's
+// key against it.
 Envelope EnvelopeKeys::seal(const Sealing& sealing, const MakePayment& payment, const Parties& parties) {
   KEELHOLD_ASSERT(are_valid(parties));
-  const Secrets* secrets = secrets_of(sealing.payer_key, sealing.payee_key);
-  if (secrets == nullptr) return {};
+  const Digest* secret = has(sealing.payer_key) ? secret_of(sealing.payer_key, sealing.payee_key) : nullptr;
+  if (secret == nullptr) return {};
   const Bytes contents = packed(parties);
   const Bytes bound = associated_data(sealing.payer, payment);
   Envelope envelope(overhead + contents.size());
   std::ranges::copy(sealing.payee_key, std::ranges::copy(sealing.payer_key, envelope.begin()).out);
   u8* const nonce = envelope.data() + keys_bytes;
-  const Digest input = sha256({sealing.call, bound, contents});
-  crypto_generichash(nonce, nonce_bytes, input.data(), input.size(), secrets->nonces.data(),
-                     secrets->nonces.size());
+  const Digest input = digest_of(NonceInput{*secret, sealing.call, sha256({bound, contents})});
+  const KeySeed& seed = held_.at(sealing.payer_key).seed();
+  crypto_generichash(nonce, nonce_bytes, input.data(), input.size(), seed.data(), seed.size());
   crypto_aead_xchacha20poly1305_ietf_encrypt(nonce + nonce_bytes, nullptr, contents.data(), contents.size(),
-                                             bound.data(), bound.size(), nullptr, nonce,
-                                             secrets->cipher.data());
+                                             bound.data(), bound.size(), nullptr, nonce, secret->data());
   return envelope;
 }
 
 std::optional<Parties> EnvelopeKeys::open(MemberId payer, const MakePayment& payment) {
   const Envelope& envelope = payment.envelope;
   if (envelope.size() <= overhead) return std::nullopt;
-  const Secrets* secrets = secrets_of(payer_key_of(envelope), payee_key_of(envelope));
-  if (secrets == nullptr) return std::nullopt;
+  const Digest* secret = secret_of(payer_key_of(envelope), payee_key_of(envelope));
+  if (secret == nullptr) return std::nullopt;
   const Bytes bound = associated_data(payer, payment);
   Bytes contents(envelope.size() - overhead);
   const u8* const nonce = envelope.data() + keys_bytes;
   if (crypto_aead_xchacha20poly1305_ietf_decrypt(contents.data(), nullptr, nullptr, nonce + nonce_bytes,
                                                  contents.size() + tag_bytes, bound.data(), bound.size(),
-                                                 nonce, secrets->cipher.data()) != 0) {
+                                                 nonce, secret->data()) != 0) {
     return std::nullopt;
   }
   return unpacked(contents);

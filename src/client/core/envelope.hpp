@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/runtime.hpp"
 #include "protocol/call.hpp"
@@ -40,7 +41,7 @@ class EnvelopeKeys {
  public:
   using Load = std::function<std::vector<SigningKey>()>;
 
-  // `load` runs when a key is missed, at most once a second, so that a new key needs no restart.
+  // `load` runs when a key is first missed, and then at most once a second. So a new key needs no restart.
   EnvelopeKeys(Runtime& runtime, const Digest& ledger, Load load)
       : runtime_(runtime), ledger_(ledger), load_(std::move(load)) {}
 
@@ -52,28 +53,25 @@ class EnvelopeKeys {
     PublicKey payee_key{};
     KeyDigest call{};  // so that two payments between the same customers look unrelated
   };
-  // The same input gives the same bytes. Empty if a key is missing or useless. The parties must be valid.
+  // The same input gives the same bytes. Empty unless the payer's key is held, and both are of use. The
+  // parties must be valid.
   Envelope seal(const Sealing& sealing, const MakePayment& payment, const Parties& parties);
   // The envelope is untrusted. It opens only as part of a payment of that payer, from the account, to the
   // routing number and of the amount for which it was sealed.
   std::optional<Parties> open(MemberId payer, const MakePayment& payment);
 
  private:
-  struct Secrets {
-    Digest cipher{};
-    Digest nonces{};
-  };
-
   // Null unless one of the two is held.
-  const Secrets* secrets_of(const PublicKey& payer_key, const PublicKey& payee_key);
-  void reload();
+  const Digest* secret_of(const PublicKey& payer_key, const PublicKey& payee_key);
+  void look_for(std::initializer_list<PublicKey> keys);
 
   Runtime& runtime_;
   Digest ledger_;
   Load load_;
   Time next_load_ = Time::min();
   std::map<PublicKey, SigningKey> held_;
-  std::map<std::pair<PublicKey, PublicKey>, Secrets> secrets_;  // agreeing on one takes 0.1 ms
+  std::set<PublicKey> missed_;
+  std::map<std::pair<PublicKey, PublicKey>, Digest> secrets_;  // agreeing on one takes 0.1 ms
 };
 
 }  // namespace keelhold

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/core/book_payer.hpp"
+#include "client/core/claim_budgets.hpp"
 #include "client/core/dated_key.hpp"
 #include "client/core/receipt.hpp"
 #include "client/core/router_link.hpp"
@@ -68,6 +69,8 @@ class Gateway final : public DoorLogic {
   const Router& router() const { return link_.router(); }
   // They expire on the gateway's thread.
   Deadlines& deadlines() { return deadlines_; }
+  // How long pages may still wait for each member's returns that prove untrue: see returns.hpp.
+  ClaimBudgets& claim_budgets() { return claim_budgets_; }
   // While a payment's `done` runs: where its time went since `called`. Null unless a door sampled it.
   std::shared_ptr<const Trace> trace_of_call(Time called) const {
     return link_.tracer().trace_of_call(called);
@@ -94,6 +97,7 @@ class Gateway final : public DoorLogic {
   Runtime& runtime_;
   RouterLink link_;
   Deadlines deadlines_;
+  ClaimBudgets claim_budgets_{runtime_};
   std::vector<OpenBook> payers_;
   std::size_t turn_ = 0;              // the payer that sends first; after the last come the reads
   std::unique_ptr<FeedReader> feed_;  // made on first use

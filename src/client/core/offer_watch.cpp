@@ -9,6 +9,8 @@ constexpr Duration poll_timeout = 10s;
 // From a mark that is further back, reading the feed could cost more than fetching the offer.
 constexpr u64 max_positions_back = 20'000;
 constexpr std::size_t max_marks = 256;
+// About 3 MB.
+constexpr std::size_t max_remembered_offers = 65'536;
 
 // The last that is not after the position, and is near it.
 template <class Value>
@@ -36,6 +38,8 @@ void OfferWatch::await_end(Position offer, Time deadline, OnRead<StatementLine> 
 
 void OfferWatch::place(Position offer, const SharedWaiter& waiter, Time deadline) {
   if (!waiter->is_waiting()) return;
+  if (const auto read = open_to_.find(offer); read != open_to_.end())
+    return read_on(read->second, {{offer, waiter}});
   if (const SequenceNumber* sequence = nearest(marks_, offer)) return read_on(*sequence, {{offer, waiter}});
   if (auto* waiting = nearest(fetches_, offer)) return waiting->push_back({offer, waiter, deadline});
   fetches_[offer];
@@ -82,9 +86,14 @@ void OfferWatch::take(SequenceNumber after, const ReadReply<FeedEvents>& page) {
     if (!ended) continue;
     const auto [first, last] = waiters.equal_range(*ended);
     for (auto next = first; next != last; ++next) next->second->tell(StatementLine{event.position, *entry});
+    waiters.erase(first, last);
   }
+  // A retry goes on from here, so a long feed is read once, however many requests that takes.
+  const SequenceNumber read_to = page ? page->next.sequence : after;
+  for (const auto& [offer, waiter] : waiters) open_to_[offer] = std::max(open_to_[offer], read_to);
+  while (open_to_.size() > max_remembered_offers) open_to_.erase(open_to_.begin());
   std::erase_if(waiters, [](const auto& one) { return !one.second->is_waiting(); });
-  if (!waiters.empty()) read_on(page ? page->next.sequence : after, std::move(waiters));
+  if (!waiters.empty()) read_on(read_to, std::move(waiters));
 }
 
 }  // namespace keelhold

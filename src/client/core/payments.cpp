@@ -45,6 +45,20 @@ ReadReply<MakePayment> Payments::seal(const PaymentOrder& order, const KeyDigest
   return payment;
 }
 
+void Payments::seal_or_recall(const PaymentOrder& order, BookPayer& payer, const KeyDigest& call, Time deadline,
+                              OnRead<MakePayment> done) {
+  auto recall = [&payer, payment = order.payment, call, deadline,
+                 done = std::move(done)](ReadReply<MakePayment> sealed) {
+    if (sealed || sealed.error() != ReadError::no_envelope_key) return done(std::move(sealed));
+    KeyPrefix prefix{};
+    std::copy_n(call.begin(), prefix.size(), prefix.begin());
+    payer.find(prefix, deadline, [=](const ReadReply<RecordedCall>& found) {
+      done(found && found->key == call ? payment : sealed);
+    });
+  };
+  seal(order, call, deadline, std::move(recall));
+}
+
 bool Payments::is_same(const PaymentOrder& order, const CallOperation& recorded) {
   const auto* first = std::get_if<MakePayment>(&recorded);
   if (first == nullptr) return false;
@@ -65,13 +79,18 @@ void Payments::read_notes(std::span<const PageEntry> events, Time deadline, OnNo
   std::vector<StatementLine> lines;
   for (const PageEntry& event : events) {
     const EntryHead& head = event.view.head;
-    if (head.format == entry_format_byte && head.type != static_cast<u8>(EntryType::return_payment)) continue;
+    if (head.format == entry_format_byte) continue;
     if (auto entry = decode_view(event.view)) lines.push_back({event.position, std::move(*entry)});
   }
-  read_notes(lines, deadline, std::move(done));
+  check_returns(gateway_, events, deadline, begin_notes(lines, deadline, std::move(done)));
 }
 
 void Payments::read_notes(std::span<const StatementLine> lines, Time deadline, OnNotes done) {
+  check_returns(gateway_, lines, deadline, begin_notes(lines, deadline, std::move(done)));
+}
+
+// What it returns takes the doubts about the page's returns, and does the rest.
+OnDoubts Payments::begin_notes(std::span<const StatementLine> lines, Time deadline, OnNotes done) {
   const auto reading = std::make_shared<Reading>(Reading{deadline, std::move(done)});
   for (const auto& [position, entry] : lines) {
     if (entry.route() != nullptr) reading->notes.payments[position] = payment_in(position, entry);
@@ -83,10 +102,10 @@ void Payments::read_notes(std::span<const StatementLine> lines, Time deadline, O
       reading->waiting[*offer] = position;
     }
   }
-  check_returns(gateway_, lines, deadline, [this, reading](const ReturnDoubts& doubts) {
+  return [this, reading](const ReturnDoubts& doubts) {
     reading->notes.doubts = doubts;
     find_offers(reading);
-  });
+  };
 }
 
 std::optional<EntryNotes::Payment> Payments::payment_in(Position position, const Entry& entry) {

@@ -49,6 +49,11 @@ class Payments {
   ReadReply<MakePayment> seal(const PaymentOrder& order, const KeyDigest& call,
                               const MemberDirectory::Ends& ends);
 
+  // Only a new payment needs an envelope. So if the member's key is lost, and `payer` finds the call's key used,
+  // this gives the payment with none. Paying that, and reconcile(), then lead to the first verdict.
+  void seal_or_recall(const PaymentOrder& order, BookPayer& payer, const KeyDigest& call, Time deadline,
+                      OnRead<MakePayment> done);
+
   // Whether this member's recorded operation is that order. If its envelope does not open, as after the loss
   // of a key, the rest decides: a caller that is told of a conflict pays again.
   bool is_same(const PaymentOrder& order, const CallOperation& recorded);
@@ -71,12 +76,15 @@ class Payments {
     return keys_.open(payer, payment);
   }
 
+  bool has_key(const PublicKey& key) { return keys_.has(key); }
+
   MemberDirectory& directory() { return directory_; }
   OfferWatch& offers() { return offers_; }
 
  private:
   struct Reading;
 
+  OnDoubts begin_notes(std::span<const StatementLine> lines, Time deadline, OnNotes done);
   std::optional<EntryNotes::Payment> payment_in(Position position, const Entry& entry);
   void find_offers(const std::shared_ptr<Reading>& reading);
 

@@ -18,7 +18,7 @@ bool is_true_return(const Entry& back, const Entry& original);
 
 enum class ReturnDoubt : u8 {
   false_claim,  // the money moved, but it is a plain payment
-  unchecked,    // the original could not be read in time
+  unchecked,    // the original could not be read in time, or its signer has used up its budget
 };
 
 // By the return's position. One that is not here agrees with its original.
@@ -27,6 +27,8 @@ using OnDoubts = std::function<void(const ReturnDoubts&)>;
 
 // Compares each settled return among these with its original. It never fails, or any member could stop
 // another's feed by naming lost history. With no such return, `done` runs before this returns.
+// A member whose claims have wasted too much of this gateway's time has its returns left `unchecked` for a
+// while. An entry that is given alone is always compared.
 void check_returns(Gateway& gateway, std::span<const StatementLine> lines, Time deadline, OnDoubts done);
 void check_returns(Gateway& gateway, std::span<const PageEntry> events, Time deadline, OnDoubts done);
 

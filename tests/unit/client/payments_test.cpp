@@ -82,6 +82,47 @@ TEST_F(RoutedPayments, AnEnvelopeOpensOnlyForItsTwoMembersAndInItsOwnPayment) {
   }
 }
 
+// Whoever can make the same bytes can try guesses of the payer's idempotency key against them.
+TEST_F(RoutedPayments, OnlyThePayerCanMakeAnEnvelopeAgain) {
+  const MakePayment payment = sealed(order());
+  const EnvelopeKeys::Sealing sealing{0, keys[0].back().public_key(), keys[1].back().public_key()};
+  EXPECT_EQ(keys_of(0).seal(sealing, order().payment, order().parties), payment.envelope);
+  EXPECT_NE(keys_of(1).seal(sealing, order().payment, order().parties), payment.envelope);
+}
+
+TEST_F(RoutedPayments, AnEnvelopeUnderANewKeyOpensJustAfterOneUnderALostKey) {
+  const MakePayment lost = sealed(order());
+  give_new_key(1);
+  restart_payments();
+  const MakePayment good = sealed(order());
+  const SigningKey newest = std::exchange(keys[1], {}).back();
+  EnvelopeKeys payee = keys_of(1);
+  EXPECT_EQ(payee.open(0, lost), std::nullopt);
+  keys[1] = {newest};
+  EXPECT_EQ(payee.open(0, good), order().parties);
+}
+
+TEST_F(RoutedPayments, ARetryNeedsNoEnvelopeKeyButANewPaymentDoes) {
+  const Position position = execute(gateway(), sealed(order()));
+  keys[0].clear();
+  restart_payments();
+  const auto recalled = [&](const std::string& key) {
+    std::optional<ReadReply<MakePayment>> reply;
+    payments().seal_or_recall(order(), *gateway()->payer(0), key_digest(service.cluster().ledger_id(), 0, key),
+                              in(10s), [&](auto told) { reply = std::move(told); });
+    return await(reply);
+  };
+  EXPECT_EQ(recalled("new"), tl::unexpected(ReadError::no_envelope_key));
+
+  CallOperation sent = recalled("key-1").value();
+  std::optional<PayAnswer> told;
+  gateway()->payer(0)->pay({.key = "key-1", .operations = {sent}}, in(10s), [&](auto one) { told = one; });
+  PayAnswer answer = await(told);
+  payments().reconcile(order(), sent, answer);
+  EXPECT_EQ(answer.status, PayStatus::decided);
+  EXPECT_EQ(answer.result.position, position);
+}
+
 TEST_F(RoutedPayments, ARetryIsTheSamePaymentWhateverBecameOfTheKeys) {
   const MakePayment first = sealed(order());
   for (const MemberId member : {0, 1}) give_new_key(member);
@@ -130,6 +171,30 @@ TEST_F(RoutedPayments, EachOfferIsToldItsOwnEndFromTheFeed) {
   using enum EntryType;
   EXPECT_EQ(ends, (decltype(ends){
                       {early, capture}, {rejected, void_hold}, {accepted, capture}, {expired, expiry}}));
+}
+
+TEST_F(RoutedPayments, EachRetryOfAnOfferReadsOnFromWhereTheLastGaveUp) {
+  const Position offer = execute(gateway(), sealed(order(60)));
+  pay_all(std::vector(40'000, Payment{0, 1, 1}));
+  execute(other, AcceptOffer{offer, 3});
+  // The link carries less than half of that during one attempt.
+  std::size_t carried = 0;
+  for (Manners& manners : service.manners) {
+    manners.tamper = [&](FromDoor& message) {
+      if (const auto* reply = std::get_if<PageReply>(&message)) carried += reply->page.entries.size();
+      return carried < 15'000 || !std::holds_alternative<PageReply>(message);
+    };
+  }
+  std::size_t attempts = 0;
+  for (bool has_ended = false; !has_ended;) {
+    ASSERT_LT(++attempts, 10U);
+    carried = 0;
+    std::optional<ReadReply<StatementLine>> end;
+    gateway()->id();
+    payments().offers().await_end(offer, in(20s), [&](const auto& told) { end = told; });
+    has_ended = await(end).has_value();
+  }
+  EXPECT_GT(attempts, 2U);
 }
 
 TEST_F(RoutedPayments, ManyOffersCostNoMoreQueriesThanAFew) {

@@ -84,5 +84,76 @@ TEST_F(Returns, OneWhoseOriginalIsLostIsUncheckedAndStopsNoFeed) {
   EXPECT_EQ(doubts_about(events), (ReturnDoubts{{position, ReturnDoubt::unchecked}}));
 }
 
+// Member 1 claims originals that are not in member 0's feed, between member 0's own true returns.
+class FalseReturns : public Returns {
+ protected:
+  void SetUp() override {
+    Returns::SetUp();
+    ReturnPayment lie = true_return();
+    last = settle(true_return());
+    const std::vector<TransferReply> foreign = by_other(std::vector<CallOperation>(lies, Payment{3, 1, 1}));
+    std::vector<CallOperation> claims;
+    for (const TransferReply& named : foreign) {
+      lie.details.original = named.position;
+      claims.emplace_back(lie);
+    }
+    for (const TransferReply& settled : by_other(claims)) EXPECT_EQ(settled.verdict, Verdict::ok);
+    const Position received = by_other({Payment{1, 0, 5}}).front().position;
+    std::optional<ReadReply<ReturnPayment>> whole;
+    complete_return(*gateway(), {.amount = 1, .details = {.original = received, .code = {'A', 'C', '0', '4'}}},
+                    in(10s), [&](auto told) { whole = std::move(told); });
+    std::optional<TransferReply> reply;
+    gateway().pay({.key = "own", .operations = {await(whole).value()}}, in(10s),
+                  [&](auto told) { reply = told.front(); });
+    own = await(reply).position;
+    page = feed();
+  }
+
+  std::vector<TransferReply> by_other(std::vector<CallOperation> operations) {
+    std::optional<std::vector<TransferReply>> replies;
+    other.pay({.key = fmt::format("at-{}", service.journal.size()), .operations = std::move(operations)}, in(10s),
+              [&](auto told) { replies.emplace(told.begin(), told.end()); });
+    return await(replies);
+  }
+
+  std::span<const PageEntry> alone(Position position) {
+    return {&*std::ranges::find(page, position, &PageEntry::position), 1};
+  }
+
+  static constexpr std::size_t lies = 600;
+  Position last = 0;  // member 1's true return
+  Position own = 0;
+  std::vector<PageEntry> page;
+};
+
+TEST_F(FalseReturns, TakeLittleOfAReadersTimeAndHideNoOtherMembersReturn) {
+  const Time start = in(0s);
+  for (int pages = 0; pages < 100; ++pages) {
+    const ReturnDoubts doubts = doubts_about(page);
+    ASSERT_GE(doubts.size(), lies);
+    ASSERT_FALSE(doubts.contains(own));
+  }
+  EXPECT_LT(in(0s) - start, 5s) << "of simulated time";
+
+  EXPECT_EQ(doubts_about(page).at(last), ReturnDoubt::unchecked);
+  EXPECT_EQ(doubts_about(alone(last)), ReturnDoubts{});
+  const Position lie = last + lies + 1;
+  EXPECT_EQ(doubts_about(alone(lie)), (ReturnDoubts{{lie, ReturnDoubt::false_claim}}));
+  run_for(1min);
+  EXPECT_FALSE(doubts_about(page).contains(last));
+}
+
+TEST_F(FalseReturns, ThatNameLostHistoryCostOneTimeoutAndHideNoOtherMembersReturn) {
+  for (Manners& manners : service.manners) {
+    manners.tamper = [](FromDoor& message) {
+      const auto* reply = std::get_if<PageReply>(&message);
+      return reply == nullptr || !reply->page.entries.empty();
+    };
+  }
+  const Time start = in(0s);
+  for (int pages = 0; pages < 10; ++pages) ASSERT_FALSE(doubts_about(page).contains(own));
+  EXPECT_LT(in(0s) - start, 15s) << "of simulated time";
+}
+
 }  // namespace
 }  // namespace keelhold::fakes
