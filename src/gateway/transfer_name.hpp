@@ -16,8 +16,7 @@ struct TransferName {
   bool operator==(const TransferName&) const = default;
 
   // Of the call's first operation. Each next one's `check` is higher by one.
-  static TransferName pending(const KeyDigest& key, bool atomic,
-                              const std::vector<CallOperation>& operations);
+  static TransferName pending(const KeyDigest& key, bool atomic, std::vector<CallOperation> operations);
   static std::optional<TransferName> parse(std::string_view text);
 
   KeyPrefix key_prefix() const { return std::bit_cast<KeyPrefix>(number); }
