@@ -162,6 +162,7 @@ class Command {
     if (state_.window_entries == state_.members.size()) return failure("every member has its totals already");
     Member& member = state_.members[state_.window_entries++];
     right_.first_member = member.id;
+    if (state_.version >= 4) right_.amount = state_.version;
     window = {state_.open_window, std::exchange(member.window, {})};
     member.unsettled.push_back(window);
     return {};

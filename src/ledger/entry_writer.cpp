@@ -133,6 +133,8 @@ Disposition EntryWriter::close_window(WindowNumber window) {
   for (const MemberRow& member : state_.members()) {
     Entry entry = blank();
     entry.first_member = member.id;
+    // A member learns the version nowhere else, and the form of its NACHA file depends on it.
+    if (state_.counters().version >= 4) entry.amount = state_.counters().version;
     entry.tail = tail::Window{window, member.totals};
     write(entry);
   }
