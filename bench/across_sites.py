@@ -236,7 +236,8 @@ def main() -> int:
         cluster = FreshCluster(Path(home), shape=shape, replicas=len(options.layout.one_way_ms), drill=True,
                                segment_bits=options.segment_bits, rebuild_period=options.rebuild_period)
         try:
-            cluster.up(*options.up)
+            can_open_older = options.ledger_version and "--ledger-version" in keelhold("up", "--help").stdout
+            cluster.up(*options.up, *(["--ledger-version", options.ledger_version] if can_open_older else []))
             version = raise_ledger_version(cluster, options.ledger_version)
             with laid_out(options.layout, cluster.dir / "cluster.toml") as relays:
                 time.sleep(SETTLE_S)

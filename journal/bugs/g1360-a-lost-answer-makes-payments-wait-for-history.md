@@ -6,6 +6,6 @@
 
 **Cause.** The ledger forgot calls by their age alone, whether or not their gateway had learned of them.
 
-**Fix.** Ledger version 3 keeps the calls that leave the ring unread, and a gateway probes for those that it gave up. [The journal](../lost-answers.md) has the rivals and the limits. A cluster has the fix once it is raised to version 3.
+**Fix.** Ledger version 3 keeps the calls that leave the ring unread, and a gateway probes for those that it gave up. [The journal](../lost-answers.md) has the rivals and the limits. A cluster has the fix once it is raised to version 3, and [a new one](../founding-at-the-newest-version.md) from the start.
 
 **Tests.** `LostAnswers.*`, `UnansweredCalls.*`, `KeptCallRules.*`. Mutants `kept-calls-*`, `payer-forgets-lost-calls` and `payer-caches-undated-known`.

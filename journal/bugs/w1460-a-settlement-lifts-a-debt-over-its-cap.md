@@ -16,6 +16,7 @@ So a hold is also checked against the member's holds alone. A capture only moves
 The cost is one row for each unsettled window, at most 32, and only for a member with a cap. No state was added.
 
 **Fix.** That rule is part of ledger version 3. Version 2 must execute as before, so there `settle-window` names the members, both when it is proposed and when it is done. It does so under version 3 too, where a lowered cap or a debt from before the raise can still be over.
+New ledgers [open at the newest version](../founding-at-the-newest-version.md). In 0.4.0 they still opened at 2, and so had this bug.
 
-**Tests.** `LedgerCases.TheCapHoldsAfterEachSettlement`, `HoldsAloneStayWithinTheCap`, `ALaterWindowsCreditPaysForAnEarlierOnesDebt` and `UnderVersion2ASettlementCanLiftADebtOverItsCap`, which the audit and the checker replay.
+**Tests.** `test_a_new_ledger_holds_a_cap_through_a_settlement_and_needs_no_raise`; `LedgerCases.TheCapHoldsAfterEachSettlement`, `HoldsAloneStayWithinTheCap`, `ALaterWindowsCreditPaysForAnEarlierOnesDebt` and `UnderVersion2ASettlementCanLiftADebtOverItsCap`, which the audit and the checker replay.
 Random ledgers now raise their version midway. `test_a_settlement_names_whom_it_puts_over_a_cap_and_version_3_puts_nobody_there` has real processes. The mutants are `clearing-cap-*`.

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.clocks import run_clocks_from
 from harness.cluster import Cluster
 from harness.gateway import HttpGateway, said
 from harness.images import copy_images
@@ -53,8 +54,9 @@ def read(gateway: HttpGateway, target: str) -> dict:
     return wait_until(f"{target} is answered", lambda: (reply := gateway.get(target)).code != 503 and reply).body
 
 
-@pytest.mark.skipif(datetime.now(UTC) < VERSION_3_STOPPED, reason="the clock is behind the fixture's leases")
-def test_a_stopped_cluster_of_ledger_version_3_goes_on_where_it_was(network, scratch, request, new_gateway):
+def test_a_stopped_cluster_of_ledger_version_3_goes_on_where_it_was(network, mounts, scratch, request, new_gateway):
+    # HTTP forgets a key after 31 days.
+    run_clocks_from(VERSION_3_STOPPED + timedelta(days=20), scratch)
     cluster = start("version-3", scratch, request)
     stored = json.loads((scratch / "answers.json").read_text())
     homes = [scratch / f"member{number}" for number in (0, 1)]
@@ -62,12 +64,10 @@ def test_a_stopped_cluster_of_ledger_version_3_goes_on_where_it_was(network, scr
                                for number, home in enumerate(homes)]
 
     offer = stored["open"]
-    # HTTP forgets a key after 31 days, and a file's keys last for ever.
-    if datetime.now(UTC) < VERSION_3_STOPPED + timedelta(days=30):
-        for _ in range(2):
-            assert said(payer.insist("/v1/payments", "open", offer["body"])) == "expired"
-        for call in stored["calls"]:
-            assert holds(gateways[call["member"]].insist(call["target"], call["key"], call["body"]).body, call["answer"]), call["key"]
+    for _ in range(2):
+        assert said(payer.insist("/v1/payments", "open", offer["body"])) == "expired"
+    for call in stored["calls"]:
+        assert holds(gateways[call["member"]].insist(call["target"], call["key"], call["body"]).body, call["answer"]), call["key"]
     again = keelhold("pay-file", scratch / "payroll.ach", "--format", "nacha", "--debit", 8, "--dir", homes[0], "--gateway", 0,
                      "--key", homes[0] / "key", "--json", *PATIENTLY)
     assert from_json(again.stdout)["already_paid"]["count"] == "70"
@@ -76,7 +76,7 @@ def test_a_stopped_cluster_of_ledger_version_3_goes_on_where_it_was(network, scr
 
     assert cluster.json("audit", "--export", scratch / "export", "--detailed", *PATIENTLY)["accounts_compared"] == 24
     *before, end = (scratch / "export").read_text().splitlines()
-    assert before == (scratch / "journal.csv").read_text().splitlines() and ",expiry," in end
+    assert before == (scratch / "journal.csv").read_text().splitlines() and ",expiry," in end and ",2027-01-30T" in end
     now = [cluster.json("balance", account, *PATIENTLY) for account in range(24)]
     assert [one["balance"] for one in now] == stored["balances"] and not any(int(one["reserved"]) for one in now)
 
@@ -89,3 +89,8 @@ def test_a_stopped_cluster_of_ledger_version_3_goes_on_where_it_was(network, scr
     assert admin("show-officers", "--dir", cluster.dir, *PATIENTLY)["officers"] == stored["officers"]
     assert admin("settle-window", "--window", 1, "--reference", "ab" * 16, "--dir", cluster.dir, *PATIENTLY)["outcome"] == "ok"
     wait_until("every host has the list of addresses", lambda: all(seat["address_list"] == 1 for seat in cluster.seats()))
+
+    cluster.raise_version()
+    cluster.rebuild(0)
+    cluster.run("transfer", 0, 1, 1, *PATIENTLY)
+    assert cluster.json("audit", *PATIENTLY)["accounts_compared"] == 24
