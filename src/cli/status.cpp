@@ -304,6 +304,18 @@ std::string versions_of(const Json& cluster) {
                      of_all > version ? ", and every seat can run version " + text_of(of_all) : "");
 }
 
+// What a later version has fixed, and this ledger still has.
+void print_old_faults(const Json& cluster, const Output& output) {
+  if (cluster["ledger"].is_null()) return;
+  const auto version = cluster["ledger"]["version"].get<LedgerVersion>();
+  static constexpr std::array<std::string_view, newest_ledger_version - first_ledger_version> faults{
+      "a settlement can leave a member above its cap, `set-time` ends every hold, a mistyped account funds "
+      "another member, and a lost answer makes payments wait for history",
+      "a revoked key's holds can still be captured, and holds can carry a key past its limit"};
+  for (auto old = std::max(version, first_ledger_version); old < newest_ledger_version; ++old)
+    output.say("until `keelhold admin raise-version --to {}`, {}", old + 1, faults.at(old - first_ledger_version));
+}
+
 void print_table(const Json& cluster, const std::vector<SiteLoss>& losses, const Output& output) {
   // A silent warden may be keeping a disk of any age, so then the window is unknown. "unbounded" sorts
   // above every number.
@@ -318,7 +330,9 @@ void print_table(const Json& cluster, const std::vector<SiteLoss>& losses, const
   if (cluster["spare_seats"] >= 0) {
     for (const SiteLoss& loss : losses) output.say("{}", describe(loss));
   }
-  output.say("{}\n", versions_of(cluster));
+  output.say("{}", versions_of(cluster));
+  print_old_faults(cluster, output);
+  output.say("");
   static constexpr auto row =
       "{:<4} {:<11} {:<11} {:<8} {:<20} {:<8} {:<12} {:<16} {:>6} {:>8} {:>5}  {:<20} {}";
   output.say(row, "SEAT", "INCARNATION", "PHASE", "PID", "VARIANT", "PROGRAM", "RELEASES", "HOST", "AGE",

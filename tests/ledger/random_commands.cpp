@@ -32,6 +32,25 @@ void RandomCommands::step() {
   }
 }
 
+void RandomCommands::unruly_step() {
+  const auto signer = static_cast<GatewayId>(random_.below(3));
+  const MemberId member = test_.state().members()[test_.state().books()[signer].member].id;
+  const auto quota = [&] { return random_.one_of<std::optional<u64>>({std::nullopt, 0, 1, 2, 100}); };
+  const u64 draw = random_.below(100);
+  if (draw < 65) {
+    // Few originals, whose rows lapse within seconds.
+    const Time claimed = test_.time() - limits::return_period + random_.between(-1s, 5s);
+    const ReturnDetails claim{random_.below(6), random_.between(1, 200), claimed, {'A', 'C', '0', '4'}};
+    test_.call(signer, ReturnPayment{account_of(member), account(), random_.between(1, 9), {}, claim});
+  } else if (draw < 80) {
+    test_.numbered(SetLimits{member, {std::nullopt, quota(), quota(), quota()}});
+  } else if (draw < 95) {
+    test_.block(random_.one_of<Duration>({1s, 3s, 6s, -2s, -8s}));
+  } else {
+    test_.numbered(SetTime{});
+  }
+}
+
 // And those whom it has dismissed try once more.
 void RandomCommands::delegate() {
   const Delegation before = test_.state().delegation();
@@ -141,7 +160,7 @@ NumberedAction RandomCommands::numbered_action() {
   if (draw < 95) return OpenAccounts{target, static_cast<u32>(random_.below(3))};
   if (draw < 97) return RevokeGateway{gateway()};
   if (draw < 99) return SetTime{random_.one_of({Time{}, Time{}, Time{-1s}})};
-  return RaiseVersion{random_.one_of({first_ledger_version, newest_ledger_version})};
+  return RaiseVersion{random_.one_of<LedgerVersion>({2, 3})};
 }
 
 bool RandomCommands::draws_later(u64 percent) {

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "audit/replay.hpp"
+#include "base/text.hpp"
 #include "checker/model.hpp"
 #include "cli/detailed_export.hpp"
 #include "ledger/invariants.hpp"
@@ -46,7 +47,7 @@ std::size_t taken_by_recovery(const Journal& journal) {
          journal.begin();
 }
 
-std::size_t taken_by_checker(const Journal& journal) {
+std::size_t taken_by_checker(const Journal& journal, bool has_founding_keys = false) {
   const Scratch scratch;
   std::ofstream file(scratch.path / "rows");
   file << DetailedExport::header;
@@ -59,6 +60,9 @@ std::size_t taken_by_checker(const Journal& journal) {
   checker::JournalReader reader(scratch.path / "rows");
   const Opening opening = fakes::LedgerShape().opening;
   checker::Model model({opening.accounts, opening.gateways, opening.institutions, opening.balance});
+  std::vector<std::string> keys;
+  for (const PublicKey& key : TestLedger().founding_keys()) keys.push_back(to_hex(key));
+  if (has_founding_keys) model.take_founding_keys(keys);
   std::size_t taken = 0;
   try {
     for (auto entry = reader.next(); entry && model.settle(*entry) == entry->outcome; entry = reader.next())
@@ -100,6 +104,54 @@ TEST(MemberRules, AreTheSameInTheLedgerTheAuditAndTheChecker) {
     EXPECT_THAT(seen, testing::Contains(std::pair(EntryType::hold, verdict)));
   for (const Verdict verdict : {ok, invalid, forbidden, no_open_hold, debit_blocked, credit_blocked})
     EXPECT_THAT(seen, testing::Contains(std::pair(EntryType::capture, verdict)));
+}
+
+TEST(MemberRules, AreTheSameWhenQuotasTimesAndClaimsAreUnruly) {
+  std::set<Verdict> of_returns;
+  u64 holds_ended_early = 0;
+  for (u64 seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    TestLedger test;
+    fakes::RandomCommands commands(test, seed);
+    const u64 steps_to_a_raise = std::array<u64, 3>{2, 400, 1000}.at(seed % 3);
+    for (u64 step = 1; step <= 1500; ++step) {
+      const LedgerVersion version = test.state().counters().version;
+      if (step % steps_to_a_raise == 0 && version < newest_ledger_version)
+        test.numbered(RaiseVersion{static_cast<LedgerVersion>(version + 1)});
+      const bool had_due_holds = test.state().due_hold(test.time()).has_value();
+      step % 100 < 40 ? commands.unruly_step() : commands.step();
+      holds_ended_early += static_cast<u64>(!had_due_holds && test.state().due_hold(test.time()));
+      if (step % 150 != 0) continue;
+      const Time time = test.time();
+      test.ledger() = fakes::ledger_from(fakes::pages_of(test.ledger())).value();
+      test.run(fakes::BlockStart{time, time, {Digest{1}}});
+    }
+    const auto checked = check_invariants(test);
+    ASSERT_TRUE(checked) << checked.error().message;
+    const Journal journal = entries_of(test);
+    ASSERT_EQ(taken_by_audit(journal), journal.size());
+    ASSERT_EQ(taken_by_checker(journal, true), journal.size());
+    for (const Entry& entry : journal) {
+      if (entry.type() == EntryType::return_payment) of_returns.insert(entry.verdict);
+    }
+  }
+  using enum Verdict;
+  EXPECT_THAT(of_returns, testing::IsSupersetOf({ok, too_late, exceeds_quota, exceeds_returnable_amount}));
+  EXPECT_GT(holds_ended_early, 20U);
+}
+
+TEST(MemberRules, AnAuditNeedsTheFoundingsKeysToFollowARevocationBesideOpenHolds) {
+  TestLedger test({.version = 4});
+  test.numbered(AdmitGateway{6, 0, TestLedger::public_key(0)});
+  test.call(0, PlaceHold{{0, 1, 5}, 60});
+  const Position revocation = test.numbered(RevokeGateway{6}).position;
+  test.block();
+  Replay replay(test.shape().opening, limits::remembered_calls, Replay::default_key_span, 4);
+  for (Position position = 0; position < revocation; ++position) ASSERT_TRUE(replay.apply(test.journal()[position]));
+  EXPECT_THAT(replay.apply(test.journal()[revocation]).error().message, testing::HasSubstr("gateway-public-keys"));
+  replay.take_founding_keys(test.founding_keys());
+  ASSERT_TRUE(replay.apply(test.journal()[revocation]));
+  EXPECT_EQ(replay.apply(test.journal().back()).value().type(), EntryType::expiry);
 }
 
 TEST(MemberRules, NoStatementOfThemTakesAForgedEntry) {
