@@ -22,7 +22,8 @@ a model of the test ledger that shares no code with Keelhold:
   - every entry was sent by a client; an unanswered transfer may or may not be there
 
   --whole-journal     entries from before the earliest record need a sender too (not with `up --history`)
-  --gateway-keys FILE the founding's `gateway-public-keys`. Without it, an entry's word is taken for who has them
+  --gateway-keys FILE the founding's `gateway-public-keys`. Without it, an entry's word is taken for who has them,
+                      and a revocation is judged wrongly if one was admitted under a second number
   --rows-in-memory N  sort this many rows at a time (default 2097152); $TMPDIR needs 72 bytes for each row
   --longest-statement N
                       no statement lists more. Entries from before the earliest record are then replayed first,

@@ -37,11 +37,13 @@ std::string rows_of(const EntryList& journal, const ExportScope& scope = {}) {
 
 // The position of the first entry that the checker's model objects to, or else the journal's size.
 Position accepted_by_checker(const EntryList& journal,
-                             const Opening& opening = fakes::LedgerShape().opening) {
+                             const Opening& opening = fakes::LedgerShape().opening,
+                             const std::vector<std::string>& founding_keys = {}) {
   const Scratch scratch;
   std::ofstream(scratch.path / "rows") << DetailedExport::header << rows_of(journal);
   checker::JournalReader reader(scratch.path / "rows");
   checker::Model model({opening.accounts, opening.gateways, opening.institutions, opening.balance});
+  model.take_founding_keys(founding_keys);
   Position accepted = 0;
   try {
     for (auto entry = reader.next(); entry && model.settle(*entry) == entry->outcome; entry = reader.next())
@@ -101,6 +103,7 @@ TEST(DetailedExports, KeepUsersTextAsText) {
 TEST(CheckersModel, AgreesWithTheFileOfCases) {
   std::ifstream file(LEDGER_CASES);
   Opening opening;
+  std::vector<std::string> keys;
   EntryList journal;
   std::set<EntryType> types;
   for (std::string line; std::getline(file, line);) {
@@ -109,6 +112,7 @@ TEST(CheckersModel, AgreesWithTheFileOfCases) {
       const auto& given = step["opening"];
       opening = {std::stoull(given["accounts"].get<std::string>()), given["gateways"], given["institutions"],
                  std::stoull(given["balance"].get<std::string>())};
+      keys = step["keys"];
       journal.clear();
     } else if (step["step"] == "entry") {
       const auto digits = step["bytes"].get<std::string>();
@@ -116,7 +120,7 @@ TEST(CheckersModel, AgreesWithTheFileOfCases) {
       ASSERT_TRUE(from_hex(digits, bytes));
       types.insert(journal.emplace_back(decode_entry(bytes).value()).type());
     } else if (step["step"] == "end") {
-      EXPECT_EQ(accepted_by_checker(journal, opening), journal.size()) << step["case"];
+      EXPECT_EQ(accepted_by_checker(journal, opening, keys), journal.size()) << step["case"];
     }
   }
   EXPECT_EQ(types.size(), std::variant_size_v<EntryTail>);

@@ -132,6 +132,7 @@ Genesis genesis_of(Seat seats, std::optional<Descent> descent = {}) {
   if (descent) genesis.invented = HistoryPlan{.seed = 7, .segments = 1};
   genesis.seats[0].agents = {test_key("agent").public_key()};
   genesis.descent = std::move(descent);
+  genesis.version = {seats == 8 ? LedgerVersion{4} : first_ledger_version};
   return genesis;
 }
 

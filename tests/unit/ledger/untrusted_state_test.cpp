@@ -185,8 +185,9 @@ TEST_F(Replays, HoldNoMoreThanOneCall) {
 TEST_F(Replays, StopAtALaterVersion) {
   test.numbered(RaiseVersion{3});
   test.numbered(RaiseVersion{4});
+  test.numbered(RaiseVersion{5});
   test.call(0, CancelKey{});
-  EXPECT_EQ(accepted(test.journal()), 2U);
+  EXPECT_EQ(accepted(test.journal()), 3U);
 }
 
 TEST_F(Replays, NoticeAnyEntryThatIsLeftOutOrRepeated) {
