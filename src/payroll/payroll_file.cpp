@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/text_forms.hpp"
+#include "payroll/bank_column.hpp"
 #include "payroll/csv_rows.hpp"
 #include "payroll/row_marks.hpp"
 
@@ -87,7 +88,7 @@ Expected<Header> find_header(std::string_view text, const PayrollLayout& layout)
   if (found) return *found;
   return failure(
       "no row near the top has the headings `credit` and `amount`. Add one, or name your own, as in --column "
-      "credit=Account --column amount=Net");
+      "credit=Account --column amount=Net. `credit` is an account of this ledger, and not one at a bank");
 }
 
 Expected<> check_header(const Header& header, const PayrollLayout& layout) {
@@ -147,6 +148,30 @@ Expected<> check_marks(const Header& header, const CsvRow& row, std::vector<Colu
     }
   }
   return outcome;
+}
+
+Expected<> check_banks(const Header& header, const std::vector<ColumnMarks>& columns,
+                       const PayrollLayout& layout) {
+  std::set<std::size_t> found;
+  for (const ColumnMarks& marks : columns) {
+    if (marks.names_banks()) found.insert(marks.column());
+  }
+  // Calling it a reference changes nothing. A member's number is checked by the ledger.
+  for (const auto& [field, column] : header.columns) {
+    const std::string& heading = header.row.cells[column];
+    const auto is_heading = [&](const std::string& given) {
+      return simplified(given) == simplified(heading);
+    };
+    if (field != credit_member && is_heading_of_banks(heading) &&
+        std::ranges::none_of(layout.unchecked_columns, is_heading))
+      found.insert(column);
+  }
+  if (found.empty()) return {};
+  return failure(
+      "the column {0} names banks, so the file's accounts are not this ledger's. Pay those with a NACHA "
+      "file. If "
+      "they are the ledger's own numbers all the same, give --ignore-column {0}",
+      in_quotes(name_of_column(header, *found.begin())));
 }
 
 // The first row of each currency.
@@ -411,6 +436,7 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
     file.rows.push_back({row.number, std::move(*transfer)});
   };
   KEELHOLD_TRY(read_csv(text, header->separator, add));
+  KEELHOLD_TRY(check_banks(*header, *checked, layout));
   auto currency = currency_of(*header, *checked, in_titles, layout);
   KEELHOLD_TRY(currency);
   file.currency = std::move(*currency);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "payroll/bank_column.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -158,6 +160,7 @@ ColumnMarks::ColumnMarks(std::size_t column, std::string_view heading) : column_
   static const Words of_directions{"DC", "CD", "SIGN", "SIDE"};
   const std::string name = capitals_of(heading);
   is_of_currencies_ = is_heading_of_currencies(name);
+  is_of_banks_ = is_heading_of_banks(heading);
   is_of_titles_ = has_any(name, {"TITLE", "TITEL", "NAME", "SALUTATION", "PREFIX", "INITIAL", "DESIGNATION"});
   is_of_states_ = has_any(name, {"STATUS", "TYPE", "INDICATOR"});
   is_of_directions_ = (is_of_states_ && !is_of_titles_) || of_directions.contains(name) ||
@@ -172,7 +175,10 @@ std::optional<std::string_view> ColumnMarks::take(std::size_t row, std::string_v
   static const Words debits{"DEBIT", "DBIT", "DIRECTDEBIT"};
   static const Words short_debits{"D", "DB", "DR"};
   static const Words denials{"NO", "N", "FALSE", "F", "NEIN"};
-  if (cell == last_harmless_ || is_blank(cell)) return std::nullopt;
+  if (is_blank(cell)) return std::nullopt;
+  ++cells_;
+  if (names_a_bank(cell)) ++bank_cells_;
+  if (cell == last_harmless_) return std::nullopt;
   has_other_texts_ = has_other_texts_ || !is_written_as_currency(cell);
   if (currencies_.size() < max_currencies) currencies_.emplace(currency_called(cell), row);
   const std::string word = cell.size() <= max_mark_bytes ? capitals_of(cell) : "";

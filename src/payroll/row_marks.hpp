@@ -1,7 +1,7 @@
 #pragma once
 
 // What the columns that are left out may say against paying a row as it stands: that it is in another
-// currency, a debit, or void.
+// currency, a debit, void, or for an account at another bank.
 
 #include <map>
 #include <optional>
@@ -33,6 +33,8 @@ class ColumnMarks {
   std::optional<std::string_view> take(std::size_t row, std::string_view cell);
   // The first row of each currency, if this is a column of currencies. It has at most three.
   std::map<std::string, std::size_t> currencies() const;
+  // By its heading, or by at least half of its cells.
+  bool names_banks() const { return cells_ > 0 && (is_of_banks_ || 2 * bank_cells_ >= cells_); }
 
  private:
   std::size_t column_;
@@ -41,6 +43,9 @@ class ColumnMarks {
   bool is_of_titles_ = false;
   bool is_of_states_ = false;
   bool is_of_void_flags_ = false;
+  bool is_of_banks_ = false;
+  std::size_t cells_ = 0;  // that are not blank
+  std::size_t bank_cells_ = 0;
   bool has_other_texts_ = false;  // than currencies
   std::map<std::string, std::size_t> currencies_;
   std::string last_harmless_;  // most such columns repeat one cell
