@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "client/text_forms.hpp"
+#include "protocol/limits.hpp"
 
 namespace keelhold {
 namespace {
@@ -44,10 +45,16 @@ OrProblem<PeriodEvents> events_between(const Inquiry& inquiry, const Period& per
   KEELHOLD_TRY_READ(last);
   const auto after = period.from ? inquiry.last_before(*period.from, moment) : 0;
   KEELHOLD_TRY_READ(after);
-  // While the ledger's clock is ahead, `set-time` can bring the period back.
-  return PeriodEvents{.range = {*after, *last},
-                      .to = has_ended ? *period.to : moment.time,
-                      .is_final = has_ended && *period.to <= inquiry.reader.runtime().now()};
+  if (!has_ended) {
+    // The next period may begin at `to`, so this one's events must all be dated before it.
+    const auto newest = *last > 0 ? inquiry.index.at(*last) : IndexedEvent();
+    KEELHOLD_TRY_READ(newest);
+    return PeriodEvents{.range = {*after, *last}, .to = std::max(moment.time, newest->time + 1us)};
+  }
+  // While the ledger's clock is ahead, `set-time` can bring the period back, and this clock may be fast too.
+  const Time now = inquiry.reader.runtime().now();
+  const Duration margin = moment.time > now ? 2 * limits::clock_skew : Duration{};
+  return PeriodEvents{.range = {*after, *last}, .to = *period.to, .is_final = *period.to <= now - margin};
 }
 
 }  // namespace

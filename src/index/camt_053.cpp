@@ -41,6 +41,15 @@ void put(Node parent, std::string_view path, std::string_view text) {
   if (!text.empty()) add(parent, path).text().set(writable(text).c_str());
 }
 
+// `to` is not in the period, and an importer books a closing balance on the day of its date.
+std::string last_moment_of(const JsonValue& page) {
+  const std::string to = text_at(page, "/to");
+  const auto end = parse_time(to);
+  const bool is_before =
+      end && !page.as_object().contains("window") && parse_time(text_at(page, "/from")) < end;
+  return is_before ? format_time(*end - 1s) : to;
+}
+
 // A statement is written one element at a time, since a tree takes ten times its size.
 class CamtWriter : pugi::xml_writer {
  public:
@@ -62,7 +71,7 @@ class CamtWriter : pugi::xml_writer {
     put(root_, "Acct/Ccy", currency_.code);
     put(root_, "Acct/Ownr/Id/OrgId/Othr/Id", text_at(page, "/member"));
     add_balance("OPBD", text_at(page, "/opening_balance"), text_at(page, "/from"));
-    add_balance("CLBD", text_at(page, "/closing_balance"), text_at(page, "/to"));
+    add_balance("CLBD", text_at(page, "/closing_balance"), last_moment_of(page));
     add_total("TxsSummry/TtlCdtNtries", page.at("credits"));
     add_total("TxsSummry/TtlDbtNtries", page.at("debits"));
     flush();
@@ -146,27 +155,32 @@ class CamtWriter : pugi::xml_writer {
   }
 
   void add_details(Node details, const JsonValue& line, bool is_credit) {
+    // A return has the parties of its payment, in their first roles.
+    const JsonValue* returned = line.as_object().if_contains("returned");
+    const JsonValue& paid = returned != nullptr ? *returned : line;
     put(details, "Refs/AcctSvcrRef", text_at(line, "/position"));
     put(details, "Refs/InstrId", text_at(line, "/reference"));
-    put(details, "Refs/EndToEndId", text_at(line, "/end_to_end_id"));
+    put(details, "Refs/EndToEndId", text_at(paid, "/end_to_end_id"));
     for (const std::string link : {"hold", "original"}) {
       if (!line.as_object().contains(link)) continue;
       put(details, "Refs/Prtry/Tp", link);
       put(details, "Refs/Prtry/Ref", text_at(line, "/" + link));
     }
     add_amount(details, text_at(line, "/amount"), is_credit);
-    put(details, "RltdPties/Dbtr/Pty/Nm", text_at(line, "/debtor/name"));
-    add_account(details, "RltdPties/DbtrAcct", text_at(line, "/debtor/account"), text_at(line, "/debit"));
-    put(details, "RltdPties/Cdtr/Pty/Nm", text_at(line, "/creditor/name"));
-    add_account(details, "RltdPties/CdtrAcct", text_at(line, "/creditor/account"), text_at(line, "/credit"));
-    put(details, "RltdAgts/DbtrAgt/FinInstnId/Othr/Id", text_at(line, "/debit_member"));
-    if (const std::string routing = text_at(line, "/creditor/routing"); !routing.empty()) {
+    put(details, "RltdPties/Dbtr/Pty/Nm", text_at(paid, "/debtor/name"));
+    add_account(details, "RltdPties/DbtrAcct", text_at(paid, "/debtor/account"), text_at(paid, "/debit"));
+    put(details, "RltdPties/Cdtr/Pty/Nm", text_at(paid, "/creditor/name"));
+    add_account(details, "RltdPties/CdtrAcct", text_at(paid, "/creditor/account"), text_at(paid, "/credit"));
+    put(details, "RltdAgts/DbtrAgt/FinInstnId/Othr/Id", text_at(paid, "/debit_member"));
+    if (const std::string routing = text_at(paid, "/creditor/routing"); !routing.empty()) {
       put(details, "RltdAgts/CdtrAgt/FinInstnId/ClrSysMmbId/ClrSysId/Cd", "USABA");
       put(details, "RltdAgts/CdtrAgt/FinInstnId/ClrSysMmbId/MmbId", routing);
     }
-    put(details, "RltdAgts/CdtrAgt/FinInstnId/Othr/Id", text_at(line, "/credit_member"));
+    put(details, "RltdAgts/CdtrAgt/FinInstnId/Othr/Id", text_at(paid, "/credit_member"));
     put(details, "RmtInf/Ustrd", text_at(line, "/remittance"));
-    put(details, "RtrInf/Rsn/Cd", text_at(line, "/code"));
+    // NACHA's codes are in none of ISO 20022's lists.
+    const std::string code = text_at(line, "/code");
+    put(details, code.starts_with("R0") ? "RtrInf/Rsn/Prtry" : "RtrInf/Rsn/Cd", code);
     put(details, "AddtlTxInf", note_on(line));
   }
 

@@ -6,7 +6,7 @@ namespace keelhold {
 namespace {
 
 // Raise it with any change to what is stored, or to what an event's keys are. Old files are then made anew.
-constexpr u32 layout = 1;
+constexpr u32 layout = 2;
 
 // A run's records are its blocks, the earliest time in each, and then its buckets.
 constexpr u64 times_slot = EventIndex::run_blocks;

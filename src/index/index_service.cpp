@@ -31,7 +31,7 @@ OrProblem<HttpResponse> statement_file(BackOffice& office, const StatementQuesti
     return form.part_of(page, response.body.empty(), office.reader().runtime().now())
         .map([&](const std::string& part) { response.body += part; });
   };
-  KEELHOLD_TRY_READ(read_whole_statement(office, question.account, question.period, patience, add));
+  KEELHOLD_TRY_READ(read_whole_statement(office, question, form, patience, add));
   return response;
 }
 

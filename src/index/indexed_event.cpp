@@ -86,7 +86,7 @@ IndexedEvent::Keys IndexedEvent::keys() const {
   add(signer.has_value(), IndexField::signer, signer.value_or(0));
   add(places_hold() || ends_hold(), IndexField::topic, topic_holds);
   add(ends_hold(), IndexField::ended_hold, about);
-  add(is_ok && type == EntryType::return_payment, IndexField::original, about);
+  add(type == EntryType::return_payment, IndexField::original, about);
   add(is_ok && type == EntryType::opening, IndexField::topic, topic_openings);
   add(type == EntryType::window, IndexField::closed_window, about);
   return keys;

@@ -16,7 +16,7 @@ enum class IndexField : u8 {
   customer,  // either account in an envelope, or `unreadable_envelope`
   signer,
   ended_hold,  // of a capture, void or expiry that took effect
-  original,    // that a settled return claims
+  original,    // that a return claims
   closed_window,
   topic,
 };

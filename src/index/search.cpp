@@ -14,6 +14,25 @@ using enum EventIndex::Order;
 constexpr u64 max_blocks_per_page = 8192;
 constexpr std::size_t max_returns_per_hit = 10;
 
+// An offer has the texts, but only its acceptance has the account that it went into.
+bool may_find_accepted_offers(const EventFilter& filter) {
+  return filter.account && !filter.is_open_hold &&
+         (filter.reference || filter.end_to_end_id || filter.customer);
+}
+
+Expected<bool> touches(const EventIndex& index, SequenceNumber sequence, const IndexedEvent& event,
+                       AccountId account) {
+  bool has_it = event.debit == account || event.credit == account;
+  if (has_it || !event.places_hold()) return has_it;
+  const std::array ends{IndexTerm{IndexField::ended_hold, {event.position}}};
+  const auto take = [&](SequenceNumber /*sequence*/, const IndexedEvent& end) {
+    has_it = end.credit == account;
+    return false;
+  };
+  KEELHOLD_TRY(index.scan({sequence, index.size()}, ends, oldest_first, take));
+  return has_it;
+}
+
 // The rarest first, since a run is left as soon as no block remains.
 std::vector<IndexTerm> terms_of(const EventFilter& filter) {
   std::vector<IndexTerm> terms;
@@ -25,7 +44,8 @@ std::vector<IndexTerm> terms_of(const EventFilter& filter) {
   if (filter.customer)
     terms.push_back({IndexField::customer, {text_key(bytes_of(*filter.customer)), unreadable_envelope}});
   if (filter.amount) terms.push_back({IndexField::amount, {*filter.amount}});
-  if (filter.account) terms.push_back({IndexField::account, {*filter.account}});
+  if (filter.account && !may_find_accepted_offers(filter))
+    terms.push_back({IndexField::account, {*filter.account}});
   if (filter.signer) terms.push_back({IndexField::signer, {*filter.signer}});
   return terms;
 }
@@ -55,7 +75,11 @@ class Gathering {
 
   // Returns what is left of the range.
   Expected<EventRange> find(const Search& search, const EventRange& range) {
+    Expected<bool> fits = true;
     const auto take = [&](SequenceNumber sequence, const IndexedEvent& event) {
+      if (may_find_accepted_offers(search.filter))
+        fits = touches(index_, sequence, event, search.filter.account.value_or(0));
+      if (!fits || !*fits) return fits.has_value();
       if (hits_.size() == search.limit) return false;
       hits_.emplace_back();
       events_.push_back(event);
@@ -66,6 +90,7 @@ class Gathering {
     auto rest = search.filter.is_open_hold
                     ? scan_open_holds(index_, range, terms, take)
                     : index_.scan(range, terms, newest_first, take, max_blocks_per_page);
+    KEELHOLD_TRY(fits);
     if (rest) KEELHOLD_TRY(find_ends().and_then([&] { return find_returns(); }));
     return rest;
   }
@@ -114,6 +139,7 @@ class Gathering {
       if (paid.moves_money) payments.emplace(paid.position, &hits_[place]);
     }
     return find_sequels(IndexField::original, payments, [&](Sequels& payment, const IndexedEvent& back) {
+      if (!back.is_ok) return;
       payment.has_more_returns = payment.returns.size() == max_returns_per_hit;
       if (payment.has_more_returns) return;
       payment.returns.push_back(events_.size());

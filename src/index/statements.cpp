@@ -20,6 +20,14 @@ struct Line {
   bool is_payment() const { return event.debit && event.credit; }
 };
 
+// With a fraction if it has one, so that a period which begins there leaves no gap and repeats nothing.
+std::string format_bound(Time time) {
+  std::string text = format_time(time);
+  const Duration fraction = time - std::chrono::floor<std::chrono::seconds>(time);
+  return fraction == Duration{} ? text
+                                : text.insert(text.size() - 1, fmt::format(".{:06}", fraction.count()));
+}
+
 OrProblem<Amount> balance_after(const Inquiry& inquiry, AccountId account, SequenceNumber sequence) {
   const auto later = inquiry.index.turnover(account, {sequence, inquiry.now.sequence});
   KEELHOLD_TRY_READ(later);
@@ -67,6 +75,30 @@ OrProblem<std::vector<StatementLine>> prove(const Inquiry& inquiry, AccountId ac
   return proved;
 }
 
+OrProblem<> add_originals(JsonArray& entries, const Inquiry& inquiry, std::span<const StatementLine> lines,
+                          const ReturnDoubts& doubts) {
+  std::vector<std::size_t> returns;
+  for (std::size_t place = 0; place < lines.size(); ++place) {
+    if (lines[place].entry.type() == EntryType::return_payment && !doubts.contains(lines[place].position))
+      returns.push_back(place);
+  }
+  const auto originals = inquiry.reader.await_each<PageEntry>(
+      returns.size(), [&, until = inquiry.deadline()](Gateway& gateway, Payments& /*payments*/,
+                                                      std::size_t number, auto done) {
+        gateway.entry_at(std::get<tail::Return>(lines[returns[number]].entry.tail).details.original, until,
+                         std::move(done));
+      });
+  KEELHOLD_TRY_READ(originals);
+  const auto notes = inquiry.notes_on(*originals);
+  KEELHOLD_TRY_READ(notes);
+  for (std::size_t number = 0; number < returns.size(); ++number) {
+    JsonObject& json = entries[returns[number]].as_object()["returned"].emplace_object();
+    add_event(json, inquiry.member.member, (*originals)[number]);
+    add_notes(json, (*originals)[number].position, *notes);
+  }
+  return {};
+}
+
 // Returns what is left of the range.
 OrProblem<EventRange> add_lines(JsonObject& body, const Inquiry& inquiry, const StatementQuestion& question,
                                 const EventRange& range, Amount balance) {
@@ -96,6 +128,7 @@ OrProblem<EventRange> add_lines(JsonObject& body, const Inquiry& inquiry, const 
     json.emplace("change", fmt::format("{}{}", is_credit ? "" : "-", entry.amount));
     add_number(json, "balance", balance);
   }
+  if (question.has_originals) KEELHOLD_TRY_READ(add_originals(entries, inquiry, *proved, notes->doubts));
   return *rest;
 }
 
@@ -107,8 +140,9 @@ JsonObject head_of(const Inquiry& inquiry, const StatementQuestion& question, co
   add_number(body, "account", question.account);
   body.emplace("member", inquiry.member.member);
   if (question.period.window) add_number(body, "window", *question.period.window);
-  body.emplace("from", format_time(period.from));
-  body.emplace("to", format_time(period.to));
+  // A window is cut by the feed's order, so its times are only a guide. So is that of the feed's first event.
+  body.emplace("from", question.period.from ? format_bound(period.from) : format_time(period.from));
+  body.emplace("to", question.period.window ? format_time(period.to) : format_bound(period.to));
   body.emplace("final", period.is_final);
   add_number(body, "opening_balance", static_cast<Amount>(closing - turnover.net()));
   add_total(body, "credits", turnover.credits, turnover.credited);
@@ -161,7 +195,7 @@ OrProblem<JsonObject> read_past_balance(BackOffice& office, AccountId account, T
     JsonObject body = new_json_object();
     add_number(body, "account", account);
     add_number(body, "balance", *balance);
-    body.emplace("at", format_time(period->to));
+    body.emplace("at", format_bound(period->to));
     body.emplace("final", period->is_final);
     return body;
   });
@@ -173,10 +207,11 @@ OrProblem<JsonObject> read_statement(BackOffice& office, const StatementQuestion
                     [&](const Inquiry& inquiry) { return answer(inquiry, question); });
 }
 
-OrProblem<> read_whole_statement(BackOffice& office, AccountId account, const Period& period,
-                                 const Patience& patience,
+OrProblem<> read_whole_statement(BackOffice& office, StatementQuestion question,
+                                 const std::optional<StatementForm>& form, const Patience& patience,
                                  const std::function<OrProblem<>(const JsonValue&)>& take) {
-  for (StatementQuestion question{account, period, lines_per_page_of_whole};;) {
+  question.has_originals = form && form->format == StatementForm::Format::camt_053;
+  for (question.limit = lines_per_page_of_whole, question.cursor.reset();;) {
     auto read = read_statement(office, question, patience);
     KEELHOLD_TRY_READ(read);
     const JsonValue page(std::move(*read));

@@ -3,6 +3,7 @@
 // An account's past: its attested balance, less what the member's later events moved.
 
 #include "index/back_office.hpp"
+#include "index/statement_files.hpp"
 
 namespace keelhold {
 
@@ -15,6 +16,7 @@ struct StatementQuestion {
   Period period;
   std::size_t limit = 0;
   std::optional<std::string> cursor;
+  bool has_originals = false;  // a true return's line gets its payment, as `returned`
 };
 
 // One page, as `GET /v1/accounts/{account}/statement` has it for a period. All pages have the same balances
@@ -23,8 +25,8 @@ OrProblem<JsonObject> read_statement(BackOffice& office, const StatementQuestion
                                      const Patience& patience);
 
 // Gives `take` every page in turn, until it fails.
-OrProblem<> read_whole_statement(BackOffice& office, AccountId account, const Period& period,
-                                 const Patience& patience,
+OrProblem<> read_whole_statement(BackOffice& office, StatementQuestion question,
+                                 const std::optional<StatementForm>& form, const Patience& patience,
                                  const std::function<OrProblem<>(const JsonValue&)>& take);
 
 }  // namespace keelhold

@@ -92,7 +92,7 @@ Expected<std::string> read_pages(const ExportOptions& options, const StatementQu
     return {};
   };
   KEELHOLD_TRY(options.ask(question.account, [&](BackOffice& office, const Patience& patience) {
-    return read_whole_statement(office, question.account, question.period, patience,
+    return read_whole_statement(office, question, form, patience,
                                 std::bind_front(take, office.reader().runtime().now()));
   }));
   return sums;
