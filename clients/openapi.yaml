@@ -157,6 +157,7 @@ paths:
       description: >
         The file's origin, date, time and modifier are its key, which never expires. Send it again, at any gateway, until the answer is 200.
         A 422 `bad-file` names the line and the field, or says why the file cannot be paid now. A decline is for good.
+        One for the payer's funds, cap, limit or suspension stops the file, with a 503 that says how many entries are still open.
       parameters:
         - { name: debit, in: query, description: The paying account. Only a file of returns needs none., schema: { $ref: "#/components/schemas/Number" } }
         - name: rest
@@ -164,6 +165,10 @@ paths:
           description: You will hand `rest_file` to your ACH operator. Without this, a file is refused if the ledger cannot carry all its entries.
           schema: { type: boolean }
         - { name: dry_run, in: query, description: Check everything and send nothing., schema: { type: boolean } }
+        - name: earlier
+          in: query
+          description: After a recovery, say that no run before it gave a `rest_file` or a `returns_file`. If one did, use `keelhold pay-file --earlier`.
+          schema: { const: none }
         - $ref: "#/components/parameters/Gateway"
       requestBody:
         required: true
@@ -209,7 +214,7 @@ paths:
     get:
       operationId: exportNacha
       summary: Get a closed window's incoming payments and returns as a NACHA file
-      description: A window that is open, or not your member's, gets a 422 `bad-file`.
+      description: A window that is open, or not your member's, or needs an envelope key that the gateway lacks, gets a 422 `bad-file`.
       parameters:
         - { name: "n", in: path, required: true, schema: { $ref: "#/components/schemas/Number" } }
       responses:
@@ -1256,7 +1261,7 @@ components:
         hold: { $ref: "#/components/schemas/Number" }
         original: { $ref: "#/components/schemas/Number" }
         false_original: { $ref: "#/components/schemas/Number", description: "Its payer called this a return of that position, which does not agree. It is shown as a transfer." }
-        unchecked: { const: true, description: A return or an answer whose original could not be read in time. }
+        unchecked: { const: true, description: "A return or an answer whose original could not be read in time, or whose signer has made many false claims. Read that entry alone." }
         creditor: { $ref: "#/components/schemas/Creditor" }
         debtor: { $ref: "#/components/schemas/Party" }
         envelope: { $ref: "#/components/schemas/Unreadable" }
@@ -1314,7 +1319,7 @@ components:
         hold: { $ref: "#/components/schemas/Number" }
         original: { $ref: "#/components/schemas/Number" }
         false_original: { $ref: "#/components/schemas/Number", description: "Its payer called this a return of that position, which does not agree. It is shown as a transfer." }
-        unchecked: { const: true, description: A return or an answer whose original could not be read in time. }
+        unchecked: { const: true, description: "A return or an answer whose original could not be read in time, or whose signer has made many false claims. Read that entry alone." }
         creditor: { $ref: "#/components/schemas/Creditor" }
         debtor: { $ref: "#/components/schemas/Party" }
         envelope: { $ref: "#/components/schemas/Unreadable" }
@@ -1393,3 +1398,6 @@ components:
         status: { type: integer }
         detail: { type: string, description: What to change. }
         pointer: { type: string, description: "The part of the body that is at fault, as `#/transfers/3/amount`." }
+        final:
+          const: true
+          description: "No copy of this request can ever execute. On a return's 404 and on `bad-file`; `bad-field` and `idempotency-key-reused` always mean that."

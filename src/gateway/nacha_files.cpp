@@ -27,10 +27,11 @@ HttpResponse refusal_of(const nacha::Failure& failure) {
     return refusal(
         {problems::no_right,
          "The ledger does not give this gateway's key the right `pay`: see /v1/rights. This attempt "
-         "did nothing."});
+         "did nothing, but another may have paid, or may yet."});
   }
   if (failure.kind == refused)
-    return refusal({problems::bad_file, fmt::format("This attempt did nothing: {}.", failure.why)});
+    return refusal({problems::bad_file,
+                    fmt::format("This attempt did nothing, but another may have: {}.", failure.why)});
   return refusal(
       {problems::unavailable,
        fmt::format("Some of the file may have been paid ({}). Send it again, here or at another gateway.",
@@ -54,6 +55,12 @@ OrProblem<nacha::PayOptions> read_options(const HttpRequest& request) {
       if (options.debit) continue;
       return problem(problems::bad_parameter, "Give as `debit` an account, in digits with no leading zero.");
     }
+    if (name == "earlier") {
+      options.earlier.emplace();
+      if (value == "none") continue;
+      return problem(problems::bad_parameter,
+                     "Give `earlier` as none. Only `keelhold pay-file` takes files there.");
+    }
     if (value != "true" && value != "false")
       return problem(problems::bad_parameter, fmt::format("Give `{}` as true or false.", name));
     (name == "rest" ? options.takes_rest : options.is_dry_run) = value == "true";
@@ -65,16 +72,35 @@ HttpResponse pay_file(std::string body, const nacha::PayOptions& options, nacha:
                       Files& key_files) {
   const auto file = nacha::File::read(bytes_of(body));
   std::string().swap(body);
-  if (!file) return refusal_of({.why = file.error().message});
+  if (!file) {
+    return refusal({.type = problems::bad_file,
+                    .detail = fmt::format("This attempt did nothing: {}.", file.error().message),
+                    .is_final = true});
+  }
   const auto report = nacha::pay(session, key_files, *file, options);
   if (!report) return refusal_of(report.error());
+  if (report->stopped_by)
+    return refusal({problems::unavailable,
+                    fmt::format("Some of the file is open, since {}.", nacha::explain_stop(*report))});
   JsonObject json = new_json_object();
   add_report(json, *file, *report);
   const auto has = [&](nacha::Status status) {
     return !options.is_dry_run && std::ranges::count(report->fates, status, &nacha::Fate::status) > 0;
   };
-  if (has(nacha::Status::rest)) json["rest_file"] = nacha::rest_file(*file, *report);
-  if (has(nacha::Status::declined)) json["returns_file"] = nacha::returns_file(*file, *report);
+  for (const auto& [status, name, make] :
+       {std::tuple(nacha::Status::rest, "rest_file", &nacha::rest_file),
+        std::tuple(nacha::Status::declined, "returns_file", &nacha::returns_file)}) {
+    if (!has(status)) continue;
+    const auto text = make(*file, *report);
+    if (!text) {
+      return refusal(
+          {problems::bad_file,
+           fmt::format("What was paid stays paid, but there is no `{}`, since {}. `keelhold pay-file "
+                       "--report` lists every entry.",
+                       name, text.error().message)});
+    }
+    json[name] = *text;
+  }
   return json_response(json);
 }
 
@@ -141,6 +167,7 @@ void add_incoming(JsonObject& json, WindowNumber window, const nacha::Incoming& 
 void post_nacha(const HttpRequest& request, Exchange exchange) {
   auto options = read_options(request);
   if (!options) return exchange.respond(refusal(options.error()));
+  options->may_read = exchange.grant->rights.read;
   Backend& backend = exchange.backend;
   options->admissions = backend.books.admissions();
   if (!options->admissions) return exchange.respond(backend.failed(ReadError::unavailable));

@@ -49,7 +49,7 @@ const std::vector<Service::Route>& Service::routes() {
       {"POST", "/v1/transfers", post_transfer, {"pay"}, true},
       {"POST", "/v1/batches", post_batch, {"pay"}, true},
       {"POST", "/v1/payments", post_payment, {"pay"}, true},
-      {"POST", "/v1/nacha", post_nacha, {"pay"}, false, {"debit", "rest", "dry_run"}},
+      {"POST", "/v1/nacha", post_nacha, {"pay"}, false, {"debit", "rest", "dry_run", "earlier"}},
       {"GET", "/v1/windows/{}/nacha", get_window_as_nacha, {"read"}},
       {"POST", "/v1/answers", post_answers, {"answer"}, true},
       {"POST", "/v1/cancellations", post_cancellation, {"pay", "answer", "accounts"}, true},

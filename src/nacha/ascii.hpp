@@ -8,7 +8,7 @@ namespace keelhold::nacha {
 // What is not UTF-8 counts as Latin-1.
 std::string to_ascii(std::string_view text);
 
-// A line of a file. If its writer has counted bytes for characters, what that leaves over pads their fields.
+// A line of a file. If its writer has counted bytes for characters, each field is cut out by its bytes first.
 std::string line_to_ascii(std::string_view line);
 
 }  // namespace keelhold::nacha

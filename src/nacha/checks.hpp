@@ -16,17 +16,24 @@ Outcome<> check_dates(const File& file, const std::function<bool(std::size_t ent
 
 // What a member could pay at one moment. A decline is for good, so a file that these cannot cover waits.
 struct Means {
-  MemberReading member;
+  MemberReading member;  // with the highest debt that settling the closed windows will leave
   RightsReading key;
-  std::map<AccountId, ReadResult> accounts;
+  AccountId account = 0;  // that pays
+  ReadResult balance;
+  __int128 debt_once_closed = 0;  // the same, if the open window closed now
 };
 
 struct Needs {
-  std::map<AccountId, Amount> by_account;
+  Amount total = 0;
   Amount to_others = 0;
 };
 
-// An account that `means` lacks is not checked.
-Outcome<> check_means(const Means& means, const Needs& needs);
+// The refusal has amounts only for a caller that `may_read` them.
+Outcome<> check_means(const Means& means, const Needs& needs, bool may_read);
+// How much could be paid even if the window closed meanwhile. It may be less than the needs.
+__int128 sure_room(const Means& means, const Needs& needs);
+
+// Whether the entries after this one are likely to be declined too.
+bool is_payers_trouble(Verdict verdict);
 
 }  // namespace keelhold::nacha

@@ -144,7 +144,7 @@ class Parser {
     if (!std::ranges::all_of(batch_header::entry_class.in(head),
                              [](char one) { return one >= 'A' && one <= 'Z'; }))
       return wrong(start, batch_header::entry_class, "it takes three capital letters, such as PPD");
-    // A batch with none is paid at once, as in ACH. Six digits are meant as one.
+    // Other forms are left to the ACH operator, unless the ledger is to pay the batch: see check_dates().
     if (batch_header::effective.number(head).value_or(0) != 0 && !batch_header::effective.date(head))
       return wrong(start, batch_header::effective, "it takes a date as YYMMDD");
     KEELHOLD_TRY(check_digits(start, {batch_header::bank, batch_header::number}));
@@ -161,7 +161,11 @@ class Parser {
                                                 std::pair(batch_header::company, batch_control::company),
                                                 std::pair(batch_header::bank, batch_control::bank),
                                                 std::pair(batch_header::number, batch_control::number)}) {
-      if (in_header.text(head) == in_control.text(record(*end))) continue;
+      const std::string_view repeated = in_control.text(record(*end));
+      // Writers of international batches, which the ledger does not pay, leave the company out.
+      const bool may_be_blank = in_control.column == batch_control::company.column &&
+                                !is_paid_class(batch_header::entry_class.in(head));
+      if (repeated == in_header.text(head) || (repeated.empty() && may_be_blank)) continue;
       return wrong(
           *end, in_control,
           fmt::format("the batch's header, on line {}, has {:?}", lines_[start], in_header.in(head)));

@@ -1,5 +1,7 @@
 #include "nacha/incoming.hpp"
 
+#include <set>
+
 #include "client/text_forms.hpp"
 #include "nacha/ascii.hpp"
 #include "nacha/payments.hpp"
@@ -15,6 +17,7 @@ constexpr std::string_view modifiers = "ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
 struct WindowEnd {
   SequenceNumber sequence = 0;  // of the member's event
   Time time;
+  Form form = Form::first;
 };
 
 // It is at the start of the feed if the window is not the member's.
@@ -29,7 +32,9 @@ Outcome<WindowEnd> end_of(Session& session, WindowNumber window) {
   const auto event = acting.await<PageEntry>(
       [&](auto done) { acting.gateway.entry_at(reading->entry, session.deadline(), std::move(done)); });
   if (!event) return session.unread(ReadError::unavailable);
-  return WindowEnd{event->view.sequence_of(acting.gateway.member().value_or(0)), event->view.head.time};
+  const EntryHead& head = event->view.head;
+  return WindowEnd{event->view.sequence_of(acting.gateway.member().value_or(0)), head.time,
+                   head.amount >= 4 ? Form::second : Form::first};
 }
 
 std::string header_for(const Listing& own, WindowNumber window, Time closed) {
@@ -50,26 +55,55 @@ std::string header_for(const Listing& own, WindowNumber window, Time closed) {
   return header;
 }
 
+// The form of the window in which an event is. It reads back only as far as it is asked.
+class Forms {
+ public:
+  Forms(Session& session, WindowNumber window, const WindowEnd& begin, const WindowEnd& end)
+      : session_(session), earliest_(window), ends_{end, begin} {}
+
+  Form own() const { return ends_.front().form; }
+
+  Outcome<Form> at(SequenceNumber sequence) {
+    while (ends_.back().sequence >= sequence && ends_.back().form == Form::second) {
+      --earliest_;
+      const auto end = earliest_ > 1 ? end_of(session_, earliest_ - 1) : WindowEnd();
+      if (!end) return tl::unexpected(end.error());
+      ends_.push_back(*end);
+    }
+    return ends_.back().sequence >= sequence ? Form::first : own();
+  }
+
+ private:
+  Session& session_;
+  WindowNumber earliest_;        // whose beginning is known
+  std::vector<WindowEnd> ends_;  // newest first
+};
+
 class Export {
  public:
-  explicit Export(Session& session) : session_(session) {}
+  Export(Session& session, Forms forms) : session_(session), forms_(std::move(forms)) {}
 
   void take(SequenceNumber sequence, const PageEntry& event) {
-    const EntryHead& head = event.view.head;
-    if (head.format == entry_format_byte && head.type != static_cast<u8>(EntryType::return_payment)) return;
     auto entry = decode_view(event.view);
-    if (!entry) return leave_out(event.position, head.amount, "only a later release can read it");
+    if (!entry) {
+      outcome_ = refuse("only a later release can read journal position {}", event.position);
+      return;
+    }
+    if (entry->verdict != Verdict::ok) return;
+    if (const auto* listed = std::get_if<tail::Listed>(&entry->tail)) inboxes_.insert(listed->listing.inbox);
     if (session_.is_incoming(*entry)) {
-      add(event.position, entry->amount, credit_for(*entry, sequence));
-    } else if (entry->type() == EntryType::return_payment && entry->verdict == Verdict::ok &&
-               entry->second_member == session_.own().member) {
+      inboxes_.insert(entry->credit);
+      const auto routed = open(event.position, *entry, sequence, forms_.own());
+      add(event.position, entry->amount, routed.and_then(entry_for));
+    } else if (entry->type() == EntryType::return_payment && entry->second_member == session_.own().member) {
       returns_.push_back({sequence, {event.position, std::move(*entry)}});
+    } else {
+      take_other(event.position, *entry);
     }
   }
 
-  // False if it was stopped.
-  bool find_originals() {
-    for (std::span rest(returns_); !rest.empty();) {
+  Outcome<> find_originals() {
+    for (std::span rest(returns_); !rest.empty() && outcome_;) {
       const auto some = rest.first(std::min(rest.size(), max_searches));
       rest = rest.subspan(some.size());
       const auto originals = std::make_shared<std::map<SequenceNumber, ReadReply<PageEntry>>>();
@@ -80,23 +114,35 @@ class Export {
                                              originals->emplace(at, std::move(found));
                                            });
       }
-      // The searches end by their own deadlines, which are before this wait's.
-      if (!session_.wait([&] { return originals->size() == some.size(); })) return false;
-      for (const auto& [sequence, line] : some) take_return(sequence, line, originals->at(sequence));
+      if (!session_.wait([&] { return originals->size() == some.size(); }))
+        return session_.unread(ReadError::unavailable);
+      for (const auto& [sequence, line] : some) {
+        if (auto took = take_return(sequence, line, originals->at(sequence)); !took) return took;
+      }
     }
-    return true;
+    return outcome_;
   }
 
   Outcome<Incoming> finish(Record header) && {
-    if (records_ > max_records)
-      return refuse("the window has over {} NACHA records: read the feed", max_records);
     Writer writer(header);
     while (!batches_.empty()) {
       auto batch = batches_.extract(batches_.begin());
       std::ranges::sort(batch.mapped(), {}, &Row::order);
-      for (const Row& row : batch.mapped()) writer.add(batch.key(), row.records);
+      for (const Row& row : batch.mapped()) writer.add(batch.key().first, row.records);
+      writer.end_batch();
     }
-    incoming_.file = std::move(writer).finish();
+    auto text = std::move(writer).finish();
+    if (!text || records_ > max_records)
+      return refuse("the window has over {} NACHA records: read the feed", max_records);
+    if (const auto read = File::read(bytes_of(*text)); !read)
+      return refuse("the window's file would be wrong, so read the feed: {}", read.error().message);
+    incoming_.file = std::move(*text);
+    inboxes_.insert(session_.own().listing.inbox);
+    for (const auto& [account, other] : others_) {
+      if (inboxes_.contains(account))
+        leave_out(other.first, other.second, "it is no payment by routing number");
+    }
+    std::ranges::sort(incoming_.left_out, {}, &LeftOut::position);
     return std::move(incoming_);
   }
 
@@ -110,7 +156,17 @@ class Export {
     incoming_.left_out.push_back({position, amount, std::move(why)});
   }
 
-  void add(Position position, Amount amount, Expected<NewEntry> entry) {
+  // Money from another member that names no customer. The member has itself answered an offer.
+  void take_other(Position position, const Entry& entry) {
+    if (forms_.own() == Form::first) return;
+    const auto* capture = std::get_if<tail::Capture>(&entry.tail);
+    if (!entry.moves_money() || !entry.second_member || (capture != nullptr && capture->accepted_into))
+      return;
+    if ((entry.first_is_payee ? entry.second_member : entry.first_member) != session_.own().member)
+      others_.emplace_back(entry.credit, std::pair(position, entry.amount));
+  }
+
+  void add(Position position, Amount amount, Expected<NewEntry> entry, bool is_apart = false) {
     if (entry && incoming_.sum + amount >= file_control::totals.credits.limit())
       entry = failure("the file's total would have over {} digits", file_control::totals.credits.width);
     if (!entry) return leave_out(position, amount, entry.error().message);
@@ -118,40 +174,65 @@ class Export {
     if (records_ > max_records) return;
     ++incoming_.count;
     incoming_.sum += amount;
-    batches_[std::move(entry->batch)].push_back({{entry->order, incoming_.count}, std::move(entry->records)});
+    batches_[{std::move(entry->batch), is_apart}].push_back(
+        {{entry->order, incoming_.count}, std::move(entry->records)});
   }
 
-  Expected<NewEntry> credit_for(const Entry& entry, SequenceNumber sequence) {
+  // An envelope that its payer has spoilt never opens. One whose key is missing may, so that fails the
+  // export.
+  Expected<RoutedPayment> open(Position position, const Entry& entry, SequenceNumber sequence, Form form) {
     const ListingReading* payer = session_.of_member(entry.first_member.value_or(0));
     auto payment = payment_of(entry);
     KEELHOLD_ASSERT(payer != nullptr && payment);
-    auto parties = session_.acting().payments.open(payer->member, *payment);
-    if (!parties) return failure("its envelope does not open");
-    return entry_for({std::move(*payment), std::move(*parties), payer->listing, entry.time, sequence});
+    Payments& payments = session_.acting().payments;
+    auto parties = payments.open(payer->member, *payment);
+    if (parties)
+      return RoutedPayment{
+          std::move(*payment), std::move(*parties), payer->listing, entry.time, sequence, form};
+    const Envelope& envelope = payment->envelope;
+    if (!payments.has_key(payer == &session_.own() ? payer_key_of(envelope) : payee_key_of(envelope))) {
+      outcome_ = refuse(
+          "this gateway lacks the envelope key of the payment at journal position {}. Add that key, or post "
+          "the "
+          "window from the feed",
+          position);
+    }
+    return failure("its envelope does not open");
   }
 
-  // The return of anything but a payment by routing number concerns no customer of the file's.
-  void take_return(SequenceNumber sequence, const StatementLine& line, const ReadReply<PageEntry>& found) {
+  Outcome<> take_return(SequenceNumber sequence, const StatementLine& line,
+                        const ReadReply<PageEntry>& found) {
     const Entry& back = line.entry;
-    if (!found && found.error() != ReadError::not_found)
-      return leave_out(line.position, back.amount, "its original could not be read in time");
+    if (!found && found.error() != ReadError::not_found) return session_.unread(found.error());
     const auto original = found ? decode_view(found->view) : failure("it is not this member's");
-    if (!original || original->route() == nullptr || !is_true_return(back, *original)) return;
-    if (back.amount != original->amount)
-      return leave_out(line.position, back.amount, "it returns only a part of its payment");
-    const auto as_return = [&](const NewEntry& credit) {
-      return return_of(credit.batch, credit.records, std::get<tail::Return>(back.tail).details.code,
-                       sequence);
-    };
-    add(line.position, back.amount,
-        credit_for(*original, found->view.sequence_of(session_.own().member)).map(as_return));
+    if (!original || original->route() == nullptr || !is_true_return(back, *original)) {
+      take_other(line.position, back);
+      return {};
+    }
+    if (back.amount != original->amount) {
+      leave_out(line.position, back.amount, "it returns only a part of its payment");
+      return {};
+    }
+    const SequenceNumber paid = found->view.sequence_of(session_.own().member);
+    return forms_.at(paid).map([&](Form form) {
+      const auto as_return = [&](const RoutedPayment& routed) {
+        return return_for(routed, std::get<tail::Return>(back.tail).details.code, sequence, back.time,
+                          forms_.own());
+      };
+      add(line.position, back.amount, open(found->position, *original, paid, form).and_then(as_return),
+          forms_.own() == Form::second);
+    });
   }
 
   Session& session_;
+  Forms forms_;
+  Outcome<> outcome_;
   Incoming incoming_;
   std::size_t records_ = 0;
-  std::map<std::string, std::vector<Row>> batches_;  // by header
+  std::map<std::pair<std::string, bool>, std::vector<Row>> batches_;  // by header, and returns apart
   std::vector<std::pair<SequenceNumber, StatementLine>> returns_;
+  std::set<AccountId> inboxes_;
+  std::vector<std::pair<AccountId, std::pair<Position, Amount>>> others_;
 };
 
 }  // namespace
@@ -162,16 +243,15 @@ Outcome<Incoming> read_incoming(Session& session, WindowNumber window) {
   if (end->sequence == 0) return refuse("this member has no window {}", window);
   const auto begin = window > 1 ? end_of(session, window - 1) : WindowEnd();
   if (!begin) return tl::unexpected(begin.error());
-  Export gathered(session);
+  Export gathered(session, Forms(session, window, *begin, *end));
   // Only now, so that they have every payer of the closed window.
   return session.read_listings()
       .and_then([&] {
         return session.read_feed(begin->sequence, end->sequence, std::bind_front(&Export::take, &gathered));
       })
-      .and_then([&]() -> Outcome<Incoming> {
-        if (!gathered.find_originals()) return session.unread(ReadError::unavailable);
-        return std::move(gathered).finish(header_for(session.own().listing, window, end->time));
-      });
+      .and_then([&] { return gathered.find_originals(); })
+      .and_then(
+          [&] { return std::move(gathered).finish(header_for(session.own().listing, window, end->time)); });
 }
 
 }  // namespace keelhold::nacha

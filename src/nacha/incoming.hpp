@@ -21,7 +21,8 @@ struct Incoming {
 };
 
 // The payments that settled in its inbox, and the returns of its own payments by routing number. The window
-// must be closed, so that each of those is in one file, and that file has one name.
+// must be closed, so that each of those is in one file, and that file has one name. It fails if anything is
+// missing that another attempt might have.
 Outcome<Incoming> read_incoming(Session& session, WindowNumber window);
 
 }  // namespace keelhold::nacha

@@ -9,9 +9,16 @@
 
 namespace keelhold::nacha {
 
-// By the entry's index, for each of the file's returns whose original the ledger would still take back. The
-// feed has `events`. Each return is from the account that got its original.
+struct ReturnsToPay {
+  SequenceNumber events = 0;  // in the feed
+  Time lost_until;            // see earlier_runs.hpp
+  AccountId debit = 0;
+  std::function<bool(std::size_t entry)> is_open;
+};
+
+// By the entry's index, for each open return whose original the ledger would still take back. It refuses
+// rather than guess.
 Outcome<std::map<std::size_t, ReturnPayment>> find_originals(Session& session, const File& file,
-                                                             const Parts& parts, SequenceNumber events);
+                                                             const Parts& parts, const ReturnsToPay& returns);
 
 }  // namespace keelhold::nacha

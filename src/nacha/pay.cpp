@@ -3,6 +3,7 @@
 #include "base/overloaded.hpp"
 #include "client/text_forms.hpp"
 #include "nacha/checks.hpp"
+#include "nacha/earlier_runs.hpp"
 #include "nacha/originals.hpp"
 #include "nacha/payments.hpp"
 #include "payroll/lasting_keys.hpp"
@@ -12,11 +13,19 @@ namespace {
 
 // About 18,000 entries, which keeps a door busy between distant sites.
 constexpr std::size_t max_parts_in_flight = 128;
+// What is in flight when the payer's trouble begins is declined for good. So beyond one part, that is no more
+// than this share of the room that is left. See journal/nacha-files-that-wait.md.
+constexpr int shares_of_room = 16;
 
 class Run {
  public:
   Run(Session& session, const File& file, const PayOptions& options)
-      : session_(session), file_(file), options_(options), parts_(file), is_decided_(parts_.count()) {
+      : session_(session),
+        file_(file),
+        options_(options),
+        parts_(file),
+        is_decided_(parts_.count()),
+        sums_(parts_.count()) {
     report_.name = parts_.name();
     report_.fates.resize(file.entries().size());
   }
@@ -48,14 +57,12 @@ class Run {
 
   // Before the parts, so that what another run pays meanwhile is never both missing and still needed.
   Outcome<> read_means() {
-    const std::array accounts{session_.own().listing.inbox,
-                              options_.debit.value_or(session_.own().listing.inbox)};
-    return session_.read({ReadMember{}, ReadRights{}, ReadBalance{accounts[0]}, ReadBalance{accounts[1]}})
+    const AccountId account = options_.debit.value_or(session_.own().listing.inbox);
+    return session_.read({ReadMember{}, ReadRights{}, ReadBalance{account}})
         .map([&](const Readings& readings) {
           const std::vector<ReadResult>& reads = readings.reads;
-          means_ = {std::get<MemberReading>(reads.at(0)),
-                    std::get<RightsReading>(reads.at(1)),
-                    {{accounts[0], reads.at(2)}, {accounts[1], reads.at(3)}}};
+          means_ = {std::get<MemberReading>(reads.at(0)), std::get<RightsReading>(reads.at(1)), account,
+                    reads.at(2)};
           admissions_ = options_.admissions.value_or(readings.admissions);
           ledger_time_ = readings.attested->header.time;
         });
@@ -66,18 +73,25 @@ class Run {
     if (!means_.member.limits.net_debit_cap) return {};
     ActingGateway& acting = session_.acting();
     __int128 rise = 0;
-    for (WindowNumber window = means_.member.window - 1; window > 0; --window) {
+    __int128 rise_once_closed = 0;
+    for (WindowNumber window = means_.member.window; window > 0; --window) {
       const auto readings = session_.read({ReadWindow{window}});
       if (!readings) return tl::unexpected(readings.error());
       const auto* reading = std::get_if<WindowReading>(&readings->reads.front());
-      if (reading == nullptr || reading->state != WindowState::closed) break;
+      if (reading == nullptr || reading->state == WindowState::settled) break;
+      if (reading->state == WindowState::open) {
+        rise_once_closed = std::max<__int128>(0, reading->totals.net());
+        continue;
+      }
       const auto event = acting.await<PageEntry>(
           [&](auto done) { acting.gateway.entry_at(reading->entry, session_.deadline(), std::move(done)); });
       const auto entry = event ? decode_view(event->view) : failure("it was not read");
       const auto* closing = entry ? std::get_if<tail::Window>(&entry->tail) : nullptr;
       if (closing == nullptr) return session_.unread(ReadError::unavailable);
       rise = std::max<__int128>(0, rise + closing->totals.net());
+      rise_once_closed = std::max<__int128>(0, rise_once_closed + closing->totals.net());
     }
+    means_.debt_once_closed = means_.member.debt.value() + rise_once_closed;
     means_.member.debt += rise;
     return {};
   }
@@ -93,14 +107,18 @@ class Run {
                                                                         : ReadError::unavailable);
   }
 
-  // Starts the undecided parts in [first, end), many at a time, and gives `take` each answer.
+  // Starts the undecided parts in [first, end), many at a time, and gives `take` each answer. It starts
+  // no more once the payer is in trouble.
   template <class Start, class Take>
   Outcome<> for_parts(std::size_t first, std::size_t end, Start start, Take take) {
-    for (std::size_t in_flight = 0; first < end || in_flight > 0;) {
-      for (; first < end && in_flight < max_parts_in_flight; ++first) {
+    __int128 sum_in_flight = 0;
+    for (std::size_t in_flight = 0; (first < end && !trouble_) || in_flight > 0;) {
+      for (; first < end && !trouble_ && in_flight < max_parts_in_flight; ++first) {
         if (is_decided_[first]) continue;
+        if (in_flight > 0 && (sum_in_flight + sums_[first]) * shares_of_room > room_) break;
         if (auto started = start(first); !started) return started;
         ++in_flight;
+        sum_in_flight += sums_[first];
       }
       bool has_answer = false;
       payer_->repeat_while_reading_back(
@@ -110,6 +128,8 @@ class Run {
         if (!answer.is_known) return session_.unread(ReadError::unavailable);
         if (auto took = take(answer); !took) return took;
         --in_flight;
+        sum_in_flight -= sums_[answer.part];
+        room_ -= sums_[answer.part];
       }
     }
     return {};
@@ -186,22 +206,58 @@ class Run {
 
   // Decides which entries the undecided parts are to have, and whether those can be paid now.
   Outcome<> plan() {
-    if (decided_entries_ < file_.entries().size()) {
-      auto found = find_originals(session_, file_, parts_, means_.member.sequence);
-      if (!found) return tl::unexpected(found.error());
-      returns_ = std::move(*found);
-      for (auto& [index, back] : returns_) back.debit = options_.debit.value_or(back.debit);
-    }
+    const bool has_open_parts = decided_entries_ < file_.entries().size();
+    if (auto recalled = recall_handed_on(); !recalled) return recalled;
+    if (auto searched = has_open_parts ? look_back() : Outcome<>(); !searched) return searched;
     Needs needs;
     for (std::size_t index = 0; index < report_.fates.size(); ++index) {
       if (auto planned = plan_entry(index, needs); !planned) return planned;
     }
     const auto is_to_pay = [&](std::size_t index) { return report_.fates[index].status == Status::unpaid; };
-    if (!options_.is_dry_run && !means_.key.key.rights.pay && decided_entries_ < file_.entries().size())
+    if (!options_.is_dry_run && !means_.key.key.rights.pay && has_open_parts)
       return tl::unexpected(Failure{Failure::Kind::no_right});
-    return check_dates(file_, is_to_pay, std::min(session_.now(), ledger_time_)).and_then([&] {
-      return check_means(means_, needs);
+    if (const auto rest = rest_file(file_, report_); !rest)
+      return refuse("its rest cannot be written, since {}", rest.error().message);
+    room_ = sure_room(means_, needs);
+    auto checked = check_dates(file_, is_to_pay, std::min(session_.now(), ledger_time_)).and_then([&] {
+      return check_means(means_, needs, options_.may_read);
     });
+    if (!checked && decided_entries_ > 0) {
+      checked.error().why += fmt::format(". Earlier runs have decided {} entries, and {} are still open",
+                                         decided_entries_, file_.entries().size() - decided_entries_);
+    }
+    return checked;
+  }
+
+  Outcome<> recall_handed_on() {
+    if (!options_.earlier) return {};
+    return find_handed_on(file_, report_.fates, *options_.earlier).map([&](HandedOn handed_on) {
+      for (const std::size_t index : handed_on.rest) report_.fates[index].status = Status::rest;
+      for (const std::size_t index : handed_on.returned) {
+        if (report_.fates[index].status == Status::unpaid)
+          report_.fates[index] = {Status::declined, Verdict::invalid};
+      }
+      report_.returned_earlier = std::move(handed_on.returned);
+    });
+  }
+
+  // At what a recovery may have lost, and for the originals of returns.
+  Outcome<> look_back() {
+    const auto lost = lost_until(session_, means_.member.sequence);
+    if (!lost) return tl::unexpected(lost.error());
+    const auto is_open = [&](std::size_t index) { return report_.fates[index].status == Status::unpaid; };
+    const bool may_have_run = !options_.earlier && parts_.not_before() <= *lost;
+    for (std::size_t index = 0; may_have_run && index < report_.fates.size(); ++index) {
+      if (!is_open(index) || file_.entries()[index].kind != EntryKind::credit) continue;
+      return refuse(
+          "the recovery of {} may have lost a run of this file, whose rest or returns must not be paid as "
+          "well. "
+          "Give `keelhold pay-file` each such file that a run wrote before then, or else give `none`, as "
+          "`earlier`",
+          format_time(*lost));
+    }
+    return find_originals(session_, file_, parts_, {means_.member.sequence, *lost, means_.account, is_open})
+        .map([&](std::map<std::size_t, ReturnPayment> found) { returns_ = std::move(found); });
   }
 
   Outcome<> plan_entry(std::size_t index, Needs& needs) {
@@ -210,21 +266,31 @@ class Run {
     const auto back = returns_.find(index);
     const ListingReading* payee = session_.of_routing(entry.routing());
     const bool is_carried = back != returns_.end() || (entry.kind == EntryKind::credit && payee != nullptr);
-    if (status == Status::unpaid && !is_carried) status = without_call(index);
+    if (status == Status::unpaid && !is_carried) {
+      status = without_call(index);
+      if (status == Status::rest && options_.earlier && !options_.earlier->empty()) {
+        return refuse(
+            "line {} is in no earlier file, and cannot be paid, since {}. Give the earlier rest too. If it "
+            "lacks that line, wait until what the recovery lost has been repeated",
+            entry.line, why_rest(entry));
+      }
+    }
     if (status == Status::rest && !options_.takes_rest && !options_.is_dry_run) {
       return refuse(
           "line {} is for your ACH operator, since {}. Ask for the file of such entries, with `rest`",
           entry.line, why_rest(entry));
     }
     if (status != Status::unpaid) return {};
-    const std::optional<AccountId> debit = back != returns_.end() ? back->second.debit : options_.debit;
-    if (!debit) return refuse("line {} is a credit: name the paying account, with `debit`", entry.line);
+    const bool is_return = back != returns_.end();
+    if (!is_return && !options_.debit)
+      return refuse("line {} is a credit: name the paying account, with `debit`", entry.line);
     const bool is_own = payee == &session_.own();
-    if (is_own && entry.kind == EntryKind::credit && *debit == payee->listing.inbox) {
-      return refuse("line {} pays this member's own customer, so the paying account cannot be its inbox, {}",
-                    entry.line, *debit);
+    if (is_own && means_.account == (is_return ? back->second.credit : payee->listing.inbox)) {
+      return refuse("line {} pays this member's own account {}, so name another paying account, with `debit`",
+                    entry.line, means_.account);
     }
-    needs.by_account[*debit] += entry.amount();
+    sums_[index / Parts::entries_per_part] += entry.amount();
+    needs.total += entry.amount();
     if (!is_own) needs.to_others += entry.amount();
     return {};
   }
@@ -242,16 +308,19 @@ class Run {
     std::vector<CallOperation> operations;
     KeyDigest call = digest_of(part);
     for (std::size_t index = Parts::first_of(part); index < parts_.end_of(part); ++index) {
-      if (report_.fates[index].status != Status::unpaid) continue;
+      const bool is_returned = report_.returned_earlier.contains(index);
+      if (report_.fates[index].status != Status::unpaid && !is_returned) continue;
       if (const auto back = returns_.find(index); back != returns_.end()) {
         operations.emplace_back(back->second);
         continue;
       }
       const FileEntry& entry = file_.entries()[index];
       call.back() = static_cast<u8>(index);  // so that two equal credits look unrelated
-      auto sealed = session_.acting().payments.seal(
-          order_for(entry, options_.debit.value_or(0), parts_.reference_of(index)), call,
-          {session_.own(), session_.of_routing(entry.routing())});
+      PaymentOrder order = order_for(entry, means_.account, parts_.reference_of(index));
+      // The ledger declines that. If the call lacked it, a later run would put it in the rest.
+      if (is_returned) order.payment.amount = 0;
+      auto sealed = session_.acting().payments.seal(order, call,
+                                                    {session_.own(), session_.of_routing(entry.routing())});
       if (!sealed) return session_.unread(sealed.error());
       operations.emplace_back(std::move(*sealed));
     }
@@ -276,12 +345,18 @@ class Run {
 
   Outcome<> send_parts() {
     const auto start = [&](std::size_t part) { return send(part); };
-    const auto take = [&](const Answer& answer) { return take_in(answer); };
+    const auto take = [&](const Answer& answer) {
+      for (std::size_t place = 0; place < answer.result.count && !trouble_; ++place) {
+        if (is_payers_trouble(answer.result.verdict_of(place))) trouble_ = answer.result.verdict_of(place);
+      }
+      return take_in(answer);
+    };
     if (parts_.count() == 0) return {};
     auto sent = for_parts(0, 1, start, take);
     if (!sent && sent.error().kind == Failure::Kind::refused) return sent;
     if (sent) sent = for_parts(1, parts_.count(), start, take);
     if (!sent && has_sent_) sent.error().kind = Failure::Kind::unknown;
+    if (decided_entries_ < file_.entries().size()) report_.stopped_by = trouble_;
     return sent;
   }
 
@@ -291,7 +366,10 @@ class Run {
   Parts parts_;
   Report report_;
   std::vector<bool> is_decided_;  // by part
+  std::vector<Amount> sums_;      // that each is to pay, once that is planned
   std::size_t decided_entries_ = 0;
+  __int128 room_ = 0;
+  std::optional<Verdict> trouble_;
   Means means_;
   u64 admissions_ = 0;
   Time ledger_time_;

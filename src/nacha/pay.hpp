@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "base/files.hpp"
 #include "nacha/report.hpp"
 #include "nacha/session.hpp"
@@ -7,11 +9,13 @@
 namespace keelhold::nacha {
 
 struct PayOptions {
-  std::optional<AccountId>
-      debit;  // credits need it. Without it, a return is from the account that got its original
-  std::optional<BookId> book;  // by default the member's first, so that every gateway finds the same keys
-  bool takes_rest = false;     // the caller hands rest_file() on, so the file may have such entries
+  std::optional<AccountId> debit;  // credits need it. Without it, returns are from the inbox
+  std::optional<BookId> book;      // by default the member's first, so that every gateway finds the same keys
+  bool takes_rest = false;         // the caller hands rest_file() on, so the file may have such entries
   bool is_dry_run = false;
+  bool may_read = true;  // the caller may learn the member's balance, debt and limits
+  // All files that runs before the last recovery gave, if the caller has said: see earlier_runs.hpp.
+  std::optional<std::span<const File>> earlier;
   // Of the gateway's key when the request came. One that has waited through a revocation may be a thief's.
   std::optional<u64> admissions;
   std::function<void(std::size_t done, std::size_t entries)> on_progress = [](std::size_t, std::size_t) {};

@@ -13,10 +13,31 @@ constexpr Field entry_class{"standard entry class code", 3, 3};
 constexpr Field discretionary{"discretionary data", 6, 2};
 constexpr Field identification{"identification number", 8, 15};
 constexpr Field information{"payment related information", 23, 80};
-constexpr std::size_t size = 102;
+constexpr Field descriptive_date{"company descriptive date", 103, 6};
+constexpr Field company_data{"company discretionary data", 109, 20};
+constexpr std::size_t size = 128;
 }  // namespace sealed
 
 constexpr std::string_view credits_only = "220";
+// Originators count a file's entries from 1, and no file has this many.
+constexpr u64 first_made_trace = 3'000'000;
+static_assert(first_made_trace > max_records);
+
+bool is_trace(std::string_view text) {
+  return text.size() == detail::trace.width && parse_whole_number(text);
+}
+
+void put_settlement(std::string& batch, Time time) {
+  const auto day = std::chrono::floor<std::chrono::days>(time.time_since_epoch());
+  const std::chrono::sys_days new_year(std::chrono::year_month_day(std::chrono::sys_days(day)).year() / 1 /
+                                       1);
+  batch_header::settlement.put(batch, static_cast<u64>((day - new_year.time_since_epoch()).count() + 1));
+}
+
+// For a field that NACHA requires.
+void fill_if_blank(std::string& record, const Field& field, std::string_view text) {
+  if (field.text(record).empty()) field.put(record, text);
+}
 
 // A payment that is from no file is a credit to a checking account.
 std::string sealed_fields_of(const RoutedPayment& routed) {
@@ -33,22 +54,25 @@ std::string sealed_fields_of(const RoutedPayment& routed) {
   return fields;
 }
 
-std::string batch_for(const RoutedPayment& routed, std::string_view entry_class) {
+std::string batch_for(const RoutedPayment& routed, std::string_view fields) {
   const Party& debtor = routed.parties.debtor;
   const bool is_from_file = !routed.parties.ach.empty();
   std::string batch = blank_record('5');
   batch_header::service.put(batch, credits_only);
   batch_header::company_name.put(batch, to_ascii(debtor.name.empty() ? routed.payer.name : debtor.name));
   batch_header::company.put(batch, is_from_file ? debtor.account : format_routing(routed.payer.routing));
-  batch_header::entry_class.put(batch, entry_class);
+  batch_header::entry_class.put(batch, sealed::entry_class.in(fields));
   batch_header::description.put(batch, is_from_file ? to_ascii(routed.payment.remittance) : "PAYMENT");
   batch_header::effective.put(batch, routed.time);
-  const auto day = std::chrono::floor<std::chrono::days>(routed.time.time_since_epoch());
-  const std::chrono::sys_days new_year(std::chrono::year_month_day(std::chrono::sys_days(day)).year() / 1 /
-                                       1);
-  batch_header::settlement.put(batch, static_cast<u64>((day - new_year.time_since_epoch()).count() + 1));
+  put_settlement(batch, routed.time);
   batch_header::status.put(batch, "1");
   batch_header::bank.put(batch, bank_of(routed.payer.routing));
+  if (routed.form == Form::first) return batch;
+  batch_header::discretionary.put(batch, sealed::company_data.in(fields));
+  batch_header::descriptive_date.put(batch, sealed::descriptive_date.in(fields));
+  fill_if_blank(batch, batch_header::company_name, "UNKNOWN");
+  fill_if_blank(batch, batch_header::company, format_routing(routed.payer.routing));
+  fill_if_blank(batch, batch_header::description, "PAYMENT");
   return batch;
 }
 
@@ -79,6 +103,8 @@ PaymentOrder order_for(const FileEntry& credit, AccountId debit, const Reference
   sealed::discretionary.put(fields, detail::discretionary.in(entry));
   sealed::identification.put(fields, detail::identification.in(entry));
   if (!credit.addenda().empty()) sealed::information.put(fields, addenda::information.in(credit.addenda()));
+  sealed::descriptive_date.put(fields, batch_header::descriptive_date.in(credit.batch));
+  sealed::company_data.put(fields, batch_header::discretionary.in(credit.batch));
   fields.resize(fields.find_last_not_of(' ') + 1);
   return {
       {.debit = debit,
@@ -92,10 +118,14 @@ PaymentOrder order_for(const FileEntry& credit, AccountId debit, const Reference
        .ach = std::move(fields)}};
 }
 
-std::string trace_of(const MakePayment& payment, RoutingNumber payer, SequenceNumber sequence) {
+std::string trace_of(const MakePayment& payment, RoutingNumber payer, SequenceNumber sequence, Form form) {
   const std::string& id = payment.end_to_end_id;
-  if (id.size() == detail::trace.width && parse_whole_number(id)) return id;
-  return fmt::format("{:08}{:07}", bank_of(payer), sequence % detail::trace_sequence.limit());
+  const std::string bank = fmt::format("{:08}", bank_of(payer));
+  if (is_trace(id) && (form == Form::first || id.starts_with(bank))) return id;
+  const u64 limit = detail::trace_sequence.limit();
+  if (form == Form::first) return fmt::format("{}{:07}", bank, sequence % limit);
+  const u64 hash = std::bit_cast<std::array<u64, 4>>(sha256({payment.envelope})).front();
+  return fmt::format("{}{}", bank, first_made_trace + hash % (limit - first_made_trace));
 }
 
 Expected<NewEntry> entry_for(const RoutedPayment& routed) {
@@ -116,7 +146,9 @@ Expected<NewEntry> entry_for(const RoutedPayment& routed) {
   detail::name.put(entry, to_ascii(creditor.name));
   detail::discretionary.put(entry, sealed::discretionary.in(fields));
   detail::has_addenda.put(entry, has_addenda ? "1" : "0");
-  detail::trace.put(entry, trace_of(payment, routed.payer.routing, routed.sequence));
+  const std::string trace = trace_of(payment, routed.payer.routing, routed.sequence, routed.form);
+  detail::trace.put(entry, trace);
+  if (routed.form == Form::second) fill_if_blank(entry, detail::name, "UNKNOWN");
   if (has_addenda) {
     std::string more = blank_record('7');
     addenda::type.put(more, "05");
@@ -125,8 +157,13 @@ Expected<NewEntry> entry_for(const RoutedPayment& routed) {
     addenda::entry.put(more, detail::trace_sequence.in(entry));
     entry += more;
   }
-  return NewEntry{batch_for(routed, sealed::entry_class.in(fields)), std::move(entry),
-                  routed.parties.ach.empty() ? Reference{} : payment.reference};
+  Reference order = routed.parties.ach.empty() ? Reference{} : payment.reference;
+  // A batch ends where its trace numbers stop rising.
+  if (routed.form == Form::second && (trace != payment.end_to_end_id || routed.parties.ach.empty())) {
+    order = {};
+    std::ranges::copy(trace, order.begin());
+  }
+  return NewEntry{batch_for(routed, fields), std::move(entry), order};
 }
 
 NewEntry return_of(Record batch, Record credit, const ReturnCode& code, u64 sequence) {
@@ -151,6 +188,20 @@ NewEntry return_of(Record batch, Record credit, const ReturnCode& code, u64 sequ
   if (!given.starts_with("R0")) addenda::explanation.put(more, given);
   addenda::trace.put(more, detail::trace.in(entry));
   return {std::move(head), entry + more};
+}
+
+Expected<NewEntry> return_for(const RoutedPayment& original, const ReturnCode& code, u64 sequence, Time time,
+                              Form form) {
+  auto credit = entry_for(original);
+  KEELHOLD_TRY(credit);
+  // The originator knows the entry by the number in its own file, also if that names another bank.
+  const std::string& given = original.payment.end_to_end_id;
+  if (!original.parties.ach.empty() && is_trace(given)) detail::trace.put(credit->records, given);
+  const bool is_no_reason = form == Form::second && code == code_of_reason("R00");
+  NewEntry back =
+      return_of(credit->batch, credit->records, is_no_reason ? code_of_reason("R23") : code, sequence);
+  if (form == Form::second) put_settlement(back.batch, time);
+  return back;
 }
 
 ReturnCode code_of_reason(std::string_view reason) {

@@ -53,9 +53,11 @@ inline constexpr Field reference{"reference code", 87, 8};
 namespace batch_header {
 inline constexpr Field service{"service class code", 2, 3};
 inline constexpr Field company_name{"company name", 5, 16};
+inline constexpr Field discretionary{"company discretionary data", 21, 20};
 inline constexpr Field company{"company identification", 41, 10};
 inline constexpr Field entry_class{"standard entry class code", 51, 3};
 inline constexpr Field description{"company entry description", 54, 10};
+inline constexpr Field descriptive_date{"company descriptive date", 64, 6};
 inline constexpr Field effective{"effective entry date", 70, 6};
 inline constexpr Field settlement{"settlement date", 76, 3};
 inline constexpr Field status{"originator status code", 79, 1};

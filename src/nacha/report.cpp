@@ -14,7 +14,7 @@ std::string_view to_string(Status status) {
 }
 
 // It keeps the file's header, so the operator refuses a second copy, or the whole file after it.
-std::string rest_file(const File& file, const Report& report) {
+Expected<std::string> rest_file(const File& file, const Report& report) {
   Writer writer(file.header());
   for (std::size_t index = 0; index < report.fates.size(); ++index) {
     const FileEntry& entry = file.entries()[index];
@@ -23,11 +23,12 @@ std::string rest_file(const File& file, const Report& report) {
   return std::move(writer).finish();
 }
 
-std::string returns_file(const File& file, const Report& report) {
+Expected<std::string> returns_file(const File& file, const Report& report) {
   const std::vector<FileEntry>& entries = file.entries();
   std::vector<std::size_t> declined;
   for (std::size_t index = 0; index < entries.size(); ++index) {
-    if (report.fates[index].status == Status::declined && entries[index].kind == EntryKind::credit)
+    if (report.fates[index].status == Status::declined && entries[index].kind == EntryKind::credit &&
+        !report.returned_earlier.contains(index))
       declined.push_back(index);
   }
   // A batch of returns is from one bank.
@@ -48,6 +49,15 @@ std::string returns_file(const File& file, const Report& report) {
     writer.add(back.batch, back.records);
   }
   return std::move(writer).finish();
+}
+
+std::string explain_stop(const Report& report) {
+  const auto count = [&](Status status) { return std::ranges::count(report.fates, status, &Fate::status); };
+  return fmt::format(
+      "the run stopped at a decline for {}: {} entries are paid, {} are declined for good, and {} were not "
+      "sent. Pay the same file again once the member can pay those",
+      to_string(report.stopped_by.value_or(Verdict::ok)), count(Status::paid) + count(Status::already_paid),
+      count(Status::declined), count(Status::unpaid));
 }
 
 }  // namespace keelhold::nacha

@@ -46,11 +46,13 @@ void Writer::end_batch() {
   batch_control::bank.put(control, batch_header::bank.in(batch_));
   batch_control::number.put(control, batches_);
   append(control);
+  batch_.clear();
 }
 
-std::string Writer::finish() && {
+Expected<std::string> Writer::finish() && {
   end_batch();
   const u64 records = text_.size() / (record_size + 1) + 1;
+  if (records > max_records) return failure("the file would have over {} records", max_records);
   std::string control = control_record('9', file_control::totals, file_);
   file_control::batches.put(control, batches_);
   file_control::blocks.put(control, blocks_for(records));

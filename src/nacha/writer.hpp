@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/error.hpp"
 #include "nacha/records.hpp"
 
 namespace keelhold::nacha {
@@ -13,11 +14,12 @@ class Writer {
   // trace numbers rise.
   void add(Record batch, std::string_view entry);
   const Totals& totals() const { return file_; }
-  std::string finish() &&;
+  void end_batch();
+  // It fails if there are over max_records. Up to those, every count fits its field.
+  Expected<std::string> finish() &&;
 
  private:
   void append(Record record);
-  void end_batch();
 
   std::string text_;
   std::string batch_;  // the open one's header, as it was given

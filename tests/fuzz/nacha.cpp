@@ -26,11 +26,11 @@ void run_nacha(ByteView input) {
     KEELHOLD_ASSERT(nacha::entry_for({order.payment, order.parties, payer, file->created()}).has_value());
   }
   nacha::Report report{.fates = std::vector(file->entries().size(), nacha::Fate{nacha::Status::rest})};
-  const auto rest = nacha::File::read(bytes_of(nacha::rest_file(*file, report)));
+  const auto rest = nacha::File::read(bytes_of(nacha::rest_file(*file, report).value()));
   KEELHOLD_ASSERT(rest && std::ranges::equal(rest->entries(), file->entries(), {}, &nacha::FileEntry::records,
                                              &nacha::FileEntry::records));
   std::ranges::fill(report.fates, nacha::Fate{nacha::Status::declined, Verdict::credit_closed});
-  KEELHOLD_ASSERT(!nacha::returns_file(*file, report).empty());
+  KEELHOLD_ASSERT(nacha::returns_file(*file, report).has_value());
 }
 
 std::vector<Bytes> nacha_examples() {

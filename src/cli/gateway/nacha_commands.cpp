@@ -57,8 +57,21 @@ Expected<nacha::File> load(const PayFileOptions& options) {
   return file;
 }
 
+Expected<std::vector<nacha::File>> load_earlier(const PayFileOptions& options) {
+  std::vector<nacha::File> files;
+  if (options.earlier.size() == 1 && options.earlier.front() == "none") return files;
+  for (const std::filesystem::path& path : options.earlier) {
+    auto file = load_file(path, nacha::File::max_bytes).and_then([](const Bytes& saved) {
+      return nacha::File::read(saved);
+    });
+    if (!file) return failure("--earlier {}: {}", path.string(), file.error().message);
+    files.push_back(std::move(*file));
+  }
+  return files;
+}
+
 // It has only digits of the file's, so no cell needs quoting.
-std::string as_csv(const nacha::File& file, const nacha::Report& report) {
+Expected<std::string> as_csv(const nacha::File& file, const nacha::Report& report) {
   std::string text = "line,trace,amount,status,reason,position\n";
   for (std::size_t index = 0; index < report.fates.size(); ++index) {
     const nacha::FileEntry& entry = file.entries()[index];
@@ -74,10 +87,13 @@ std::string as_csv(const nacha::File& file, const nacha::Report& report) {
 // Also those with no entry, so that an earlier payroll's is not handed on in their place.
 Expected<> write_files(const PayFileOptions& options, const nacha::File& file, const nacha::Report& report) {
   const auto write = [&](const std::filesystem::path& path, auto make) {
-    return path.empty() ? Expected<>() : store_file(path, bytes_of(make(file, report)), Readers::owner);
+    if (path.empty()) return Expected<>();
+    return make(file, report).and_then([&](const std::string& text) {
+      return store_file(path, bytes_of(text), Readers::owner);
+    });
   };
   KEELHOLD_TRY(write(options.report, as_csv));
-  if (options.is_dry_run) return {};
+  if (options.is_dry_run || report.stopped_by) return {};
   KEELHOLD_TRY(write(options.rest, nacha::rest_file));
   return write(options.returns, nacha::returns_file);
 }
@@ -100,6 +116,8 @@ void tell(const nacha::File& file, const nacha::Report& report, Output& output) 
 }
 
 Expected<nacha::Report> settle(const PayFileOptions& options, const nacha::File& file) {
+  const auto earlier = load_earlier(options);
+  KEELHOLD_TRY(earlier);
   const auto local = options.open();
   KEELHOLD_TRY(local);
   const auto key_files = open_disk_files(local->key_cache_directory());
@@ -108,12 +126,14 @@ Expected<nacha::Report> settle(const PayFileOptions& options, const nacha::File&
   KEELHOLD_TRY(acting);
   nacha::Session session(**acting, options.timeout());
   const ProgressBar bar;
-  auto report = nacha::pay(session, **key_files, file,
-                           {.debit = options.debit,
-                            .book = options.book,
-                            .takes_rest = !options.rest.empty(),
-                            .is_dry_run = options.is_dry_run,
-                            .on_progress = std::bind_front(&ProgressBar::show, &bar)});
+  auto report =
+      nacha::pay(session, **key_files, file,
+                 {.debit = options.debit,
+                  .book = options.book,
+                  .takes_rest = !options.rest.empty(),
+                  .is_dry_run = options.is_dry_run,
+                  .earlier = options.earlier.empty() ? std::nullopt : std::optional(std::span(*earlier)),
+                  .on_progress = std::bind_front(&ProgressBar::show, &bar)});
   if (report) return std::move(*report);
   const std::string why = in_words(report.error(), (*acting)->gateway);
   if (report.error().kind != nacha::Failure::Kind::unknown) return failure("this run sent nothing: {}", why);
@@ -134,10 +154,14 @@ Expected<> pay_nacha(const PayFileOptions& options, Output& output) {
   const auto count = [&](nacha::Status status) {
     return std::ranges::count(report->fates, status, &nacha::Fate::status);
   };
+  if (report->stopped_by) return failure("{}", nacha::explain_stop(*report));
   if (options.is_dry_run) output.say("This dry run sent nothing.");
   if (count(nacha::Status::rest) > 0 && options.rest.empty())
     return failure("{} entries are for your ACH operator: give --rest", count(nacha::Status::rest));
   if (count(nacha::Status::declined) == 0) return {};
+  if (!report->returned_earlier.empty())
+    output.say("{} of the declines are in an earlier file of returns, and not in this run's.",
+               report->returned_earlier.size());
   return failure("{} entries were declined, for good: to pay them, put them in a new file",
                  count(nacha::Status::declined));
 }

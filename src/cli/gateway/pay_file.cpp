@@ -165,6 +165,9 @@ Expected<> check_outputs(const PayFileOptions& options) {
                                    std::pair("--returns", options.returns)}) {
     if (path.empty()) continue;
     if (equivalent(options.file, path, missing)) return failure("{} would overwrite the payroll", flag);
+    for (const std::filesystem::path& earlier : options.earlier) {
+      if (equivalent(earlier, path, missing)) return failure("{} would overwrite an --earlier file", flag);
+    }
     if (const auto old = symlink_status(path, missing); is_symlink(old) || is_other(old))
       return failure("{} would replace a link, a pipe or a device: name a plain file", flag);
     taken.push_back(weakly_canonical(absolute(path, missing), missing));
@@ -176,8 +179,8 @@ Expected<> check_outputs(const PayFileOptions& options) {
 Expected<> run(const PayFileOptions& options, Output& output) {
   KEELHOLD_TRY(check_outputs(options));
   if (options.format == "nacha") return pay_nacha(options, output);
-  if (!options.rest.empty() || !options.returns.empty())
-    return failure("--rest and --returns take --format nacha");
+  if (!options.rest.empty() || !options.returns.empty() || !options.earlier.empty())
+    return failure("--rest, --returns and --earlier take --format nacha");
   const auto name = PayrollName::parse(options.name);
   if (!name && !(options.is_dry_run && options.name.empty())) {
     return failure(
@@ -207,6 +210,12 @@ Action pay_file_command(CLI::App& command) {
       "--rest", options->rest,
       "NACHA: write the entries that the ledger cannot carry to this file, for your ACH operator");
   command.add_option("--returns", options->returns, "NACHA: write declined credits to this file, as returns");
+  command
+      .add_option(
+          "--earlier", options->earlier,
+          "NACHA, after a recovery: a --rest or --returns file that a run wrote before it, or `none`. "
+          "May be repeated")
+      ->allow_extra_args(false);
   command.add_option("--name", options->name,
                      "The same for every run of this payroll, and new for the next. Best is one that begins "
                      "with its date: 2027-05-31-salaries");
@@ -225,8 +234,8 @@ Action pay_file_command(CLI::App& command) {
       ->allow_extra_args(false);
   command
       .add_option("--ignore-column", options->unchecked_columns,
-                  "A further column that seems to name a currency, or to mark rows as debits or void, and "
-                  "does not. May be repeated")
+                  "A further column that seems to name a currency or banks, or to mark rows as debits or "
+                  "void, and does not. May be repeated")
       ->allow_extra_args(false);
   command.add_option("--currency", options->currency,
                      "The ledger's, such as USD. Pay nothing if the file names another");

@@ -21,6 +21,7 @@ struct PayFileOptions : GatewayOptions {
   std::filesystem::path report;
   std::filesystem::path rest;
   std::filesystem::path returns;
+  std::vector<std::filesystem::path> earlier;
 };
 
 }  // namespace keelhold::cli

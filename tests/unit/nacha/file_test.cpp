@@ -4,9 +4,11 @@
 
 #include "client/text_forms.hpp"
 #include "nacha/checks.hpp"
+#include "nacha/earlier_runs.hpp"
 #include "nacha/parts.hpp"
 #include "nacha/payments.hpp"
 #include "nacha/report.hpp"
+#include "nacha/writer.hpp"
 #include "os/cluster_files.hpp"
 
 namespace keelhold::nacha {
@@ -130,7 +132,7 @@ TEST(NachaFiles, OnlyTheMembersOwnOffsetIsAllowed) {
   EXPECT_THAT(check_debits(file, 231380104).error().why, HasSubstr("line 9"));
   Report without_a_credit = all(file, Status::rest);
   without_a_credit.fates[0].status = Status::paid;
-  EXPECT_THAT(check_debits(read(rest_file(file, without_a_credit)), 121042882).error().why,
+  EXPECT_THAT(check_debits(read(rest_file(file, without_a_credit).value()), 121042882).error().why,
               HasSubstr("no offset"));
 }
 
@@ -142,6 +144,87 @@ TEST(NachaFiles, NothingIsPaidBeforeItsEffectiveDate) {
   EXPECT_THAT(check_dates(file, every, due - 1us).error().why, HasSubstr("2025-01-07"));
   for (const char* none : {"000000", "      ", "07    "})
     EXPECT_TRUE(check_dates(read(changed(fixture(), 2, 70, none)), every, file.created()));
+}
+
+TEST(NachaFiles, ADateThatCannotBeUnderstoodIsNotAnAbsentOne) {
+  const auto every = [](std::size_t /*entry*/) { return true; };
+  for (const char* date : {"50107 ", " 50107", "1/7/25", "JAN 07", "2501  ", "25    ", "AB    "}) {
+    const File file = read(changed(fixture(), 2, 70, date));
+    EXPECT_FALSE(check_dates(file, every, file.created() + std::chrono::days{300})) << date;
+    EXPECT_TRUE(check_dates(file, std::not_fn(every), file.created()));
+  }
+}
+
+TEST(NachaFiles, AnAccentMovesNoFieldOfARecordThatIsCountedInBytes) {
+  struct Text {
+    std::size_t line, column, width;
+  };
+  constexpr auto texts = std::to_array<Text>(
+      {{2, 5, 16}, {2, 21, 20}, {2, 54, 10}, {2, 64, 6}, {3, 40, 15}, {3, 55, 22}, {3, 77, 2}});
+  std::string full = fixture();
+  for (const auto& [line, column, width] : texts) full = changed(full, line, column, std::string(width, 'X'));
+  for (const auto& [line, column, width] : texts) {
+    const std::string saved = changed(full, line, column, "\xC3\x93");
+    const std::string expected = changed(full, line, column, "O" + std::string(width - 2, 'X') + ' ');
+    for (const char* end : {"\n", " \r\n", ""}) {
+      ASSERT_EQ(error_of(replaced(saved, "\n", end)), "accepted") << line << ':' << column;
+      const File file = read(replaced(saved, "\n", end));
+      EXPECT_EQ(rest_file(file, all(file, Status::rest)), expected);
+    }
+  }
+}
+
+TEST(NachaFiles, OnlyABatchThatTheLedgerDoesNotPayMayLackTheCompanyInItsControl) {
+  const std::string blank = changed(fixture(), 7, 45, std::string(10, ' '));
+  EXPECT_THAT(error_of(blank), HasSubstr("line 7: the company identification"));
+  EXPECT_EQ(error_of(changed(blank, 2, 51, "IAT")), "accepted");
+}
+
+TEST(NachaFiles, AFileWhoseBatchesMakeItTooLongIsNotWritten) {
+  const File file = read(fixture());
+  Writer writer(file.header());
+  for (std::size_t batch = 0; batch <= max_records / 3; ++batch)
+    writer.add(file.entries()[1].batch, file.entries()[1].records);
+  EXPECT_FALSE(std::move(writer).finish());
+}
+
+TEST(NachaFiles, TheOpenWindowsCreditIsNoSureRoom) {
+  Means means{.balance = BalanceReading{.balance = 900, .reserved = 100}, .debt_once_closed = 40};
+  EXPECT_TRUE(sure_room(means, {10, 10}) == 800);
+  means.member.limits.net_debit_cap = 100;
+  means.member.debt += -500;
+  EXPECT_TRUE(check_means(means, {600, 600}, true));
+  EXPECT_TRUE(sure_room(means, {600, 600}) == 60 && sure_room(means, {600, 0}) == 800);
+}
+
+TEST(NachaFiles, EarlierFilesSayWhichEntriesWereHandedOn) {
+  const File file = read(fixture());
+  const Report first{
+      .fates = {
+          {Status::rest}, {Status::declined, Verdict::credit_closed}, {Status::rest}, {Status::offset}}};
+  const std::array earlier{read(returns_file(file, first).value()), read(rest_file(file, first).value())};
+  const HandedOn found = find_handed_on(file, all(file, Status::unpaid).fates, earlier).value();
+  EXPECT_THAT(found.rest, ElementsAre(0, 2));
+  EXPECT_THAT(found.returned, ElementsAre(1));
+  for (const File& one : earlier)
+    EXPECT_FALSE(find_handed_on(file, all(file, Status::paid).fates, {&one, 1}));
+  EXPECT_FALSE(
+      find_handed_on(read(changed(fixture(), 3, 13, "7")), all(file, Status::unpaid).fates, earlier));
+}
+
+TEST(NachaFiles, TheSecondFormHasTheWholeBatchAndDatesAReturnByItsOwnDay) {
+  const File file = read(changed(changed(fixture(), 2, 21, "PLAN 401K"), 2, 54, "          JAN 25"));
+  const PaymentOrder order = order_for(file.entries().front(), 4, {});
+  const Listing payer{.routing = 121042882};
+  RoutedPayment routed{order.payment, order.parties, payer, file.created(), 1, Form::second};
+  const NewEntry back =
+      return_for(routed, code_of_reason("R00"), 1, file.created() + 72h, Form::second).value();
+  EXPECT_EQ(back.batch.substr(20, 58),
+            fmt::format("{:20}1234567890PPDPAYMENT   JAN 25250106009", "PLAN 401K"));
+  EXPECT_EQ(back.records.substr(record_size, 21), "799R23121042880000001");
+  routed.form = Form::first;
+  EXPECT_EQ(entry_for(routed).value().batch.substr(20, 58),
+            fmt::format("{:20}1234567890PPD{:16}250106006", "", ""));
 }
 
 // Files that have been paid depend on these.
@@ -199,7 +282,7 @@ TEST(NachaFiles, APayersTextsStayInTheirFields) {
 
 TEST(NachaFiles, DeclinedCreditsMakeAFileOfReturns) {
   const File file = read(fixture());
-  const File returns = read(returns_file(file, all(file, Status::declined, Verdict::credit_closed)));
+  const File returns = read(returns_file(file, all(file, Status::declined, Verdict::credit_closed)).value());
   ASSERT_THAT(kinds_in(returns), ElementsAre(EntryKind::returned, EntryKind::returned));
   const FileEntry& savings = returns.entries().front();
   EXPECT_EQ(savings.records.substr(0, 39), "63112104288277-8             0000290050");
