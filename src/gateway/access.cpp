@@ -37,7 +37,7 @@ OrProblem<> CallerRights::check(std::span<const std::string_view> any_of) const 
   const std::vector<std::string_view> held = names_of(rights);
   if (std::ranges::find_first_of(held, any_of) != held.end()) return {};
   return problem(problems::no_right,
-                 fmt::format("The token `{}` lacks the right `{}`. This attempt did nothing.", name, fmt::join(any_of, "` or `")));
+                 fmt::format("The token `{}` lacks the right `{}`.", name, fmt::join(any_of, "` or `")));
 }
 
 Expected<Access> Access::by_token(std::string_view file) {

@@ -79,9 +79,8 @@ HttpResponse ask_to_retry(ProblemType type, std::string_view why) {
 HttpResponse refuse_for_rights(const PendingCall& call) {
   return refusal(
       {problems::no_right,
-       fmt::format("The ledger does not give this gateway's key the right `{}`: see /v1/rights. This "
-                   "attempt did nothing.",
-                   right_needed_for(call.request.operations.front()))});
+       fmt::format("The ledger does not give this gateway's key the right `{}`: see /v1/rights. {}",
+                   right_needed_for(call.request.operations.front()), keep_the_key)});
 }
 
 HttpResponse response_to(const PendingCall& call, const PayAnswer& answer) {
@@ -172,7 +171,9 @@ bool may_go_on(const PendingCall& call, const ReadReply<Value>& read, const Book
         ask_to_retry(problems::unavailable,
                      fmt::format("What it names could not be read in time ({})", backend.gateway.trouble())));
   } else {
-    call.exchange.respond(backend.failed(read.error()));
+    Problem why = problem_of(read.error(), backend.gateway.trouble());
+    why.detail = fmt::format("{} {}", why.detail, keep_the_key);
+    call.exchange.respond(refusal(why));
   }
   return false;
 }
@@ -182,7 +183,7 @@ bool may_go_on(const PendingCall& call, const ReadReply<Value>& read, const Book
 void await_end(const SharedCall& call, const MakePayment& offer, const PayAnswer& answer) {
   Backend& backend = call->exchange.backend;
   auto& awaited = backend.awaited_payees;
-  if (awaited.size() + awaited.count(offer.routing) > backend.connections * 3 / 4)
+  if (awaited.size() + awaited.count(offer.routing) >= std::max<std::size_t>(backend.connections * 3 / 4, 1))
     return call->exchange.respond(
         tell_unknown(*call, "the offer is placed, and too many requests wait for its payee"));
   auto tell = [call, answer, &awaited,
@@ -209,8 +210,8 @@ void pay_sealed(const SharedCall& call, const Book& book, const PaymentOrder& or
 void seal_and_pay(const SharedCall& call, const Book& book, const Parties& parties) {
   Backend& backend = call->exchange.backend;
   const PaymentOrder order{std::get<MakePayment>(call->request.operations.front()), parties};
-  backend.payments.seal(
-      order, key_digest(backend.cluster.ledger_id(), book.id, call->request.key), call->exchange.deadline,
+  backend.payments.seal_or_recall(
+      order, book.payer, key_digest(backend.cluster.ledger_id(), book.id, call->request.key), call->exchange.deadline,
       [call, &book, order, admissions = book.payer.admissions()](ReadReply<MakePayment> sealed) {
         if (!may_go_on(*call, sealed, book, admissions)) return;
         call->request.operations.front() = std::move(*sealed);
@@ -227,23 +228,41 @@ void answer_if_listed(const SharedCall& call, const Book& book) {
       });
 }
 
-// A position never names another original, so a retry at any gateway is completed to the same call.
-void complete_and_pay_return(const SharedCall& call, const Book& book) {
+HttpResponse refuse_original(bool is_written) {
+  const std::string_view what = "No settled transfer or capture to this member is at that position";
+  if (!is_written) return refusal({problems::not_found, fmt::format("{} so far. {}", what, keep_the_key)});
+  return refusal({.type = problems::not_found,
+                  .detail = fmt::format("{}. A payment from before the upgrade to format 3 cannot be returned: "
+                                        "pay it back by a transfer.",
+                                        what),
+                  .is_final = true});
+}
+
+// A position never names another original, so a retry at any gateway is completed to the same call. But one
+// that is not yet written may get an original, so a refusal is final only below a size known beforehand.
+void complete_and_pay(const SharedCall& call, const Book& book, u64 admissions, Position journal_size) {
   Gateway& gateway = call->exchange.backend.gateway;
-  auto go_on = [call, &book, admissions = book.payer.admissions()](ReadReply<ReturnPayment> whole) {
-    const Respond& respond = call->exchange.respond;
+  const auto& back = std::get<ReturnPayment>(call->request.operations.front());
+  const Position original = back.details.original;
+  auto look_again = [=, &book](const ReadReply<Readings>& now) {
+    if (!may_go_on(*call, now, book, admissions)) return;
+    if (original < now->position) return complete_and_pay(call, book, admissions, now->position);
+    call->exchange.respond(refuse_original(false));
+  };
+  auto go_on = [=, &book, &gateway](ReadReply<ReturnPayment> whole) {
     if (!whole && whole.error() == ReadError::not_found) {
-      return respond(
-          refusal({problems::not_found,
-                   "No settled transfer or capture to this member is at that position. A payment from "
-                   "before the upgrade to format 3 cannot be returned: pay it back by a transfer."}));
+      if (original < journal_size) return call->exchange.respond(refuse_original(true));
+      return gateway.read({ReadMember{}}, call->exchange.deadline, look_again);
     }
     if (!may_go_on(*call, whole, book, admissions)) return;
     call->request.operations.front() = std::move(*whole);
     pay(call, book);
   };
-  complete_return(gateway, std::get<ReturnPayment>(call->request.operations.front()), call->exchange.deadline,
-                  std::move(go_on));
+  complete_return(gateway, back, call->exchange.deadline, std::move(go_on));
+}
+
+void complete_and_pay_return(const SharedCall& call, const Book& book) {
+  complete_and_pay(call, book, book.payer.admissions(), book.payer.position());
 }
 
 template <class Send = void (*)(const SharedCall&, const Book&)>

@@ -79,6 +79,7 @@ def test_payments_and_offers_over_http(new_cluster, new_gateway):
     shutil.rmtree(homes[0] / "envelope-keys")
     payer.start()
     assert said(payer.post("/v1/payments", "b", payment(2))) == "no-envelope-key"
+    assert payer.insist("/v1/payments", "a", payment(1)).body["id"] == paid["id"]
     for member, home in enumerate(homes):
         list_member(bank, member, home, generation=1)
     payee.start()

@@ -3,7 +3,7 @@
 import re
 import ssl
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 from urllib.parse import quote, urlencode
 
 from .echoes import check_answer, check_payment, check_reading, check_verdict
@@ -27,6 +27,7 @@ NACHA_BYTES_PER_SECOND = 1_000_000
 NACHA_EXPORT_SECONDS = 120
 # After a poll has failed, a follower's wait is halved. It then takes 70 polls to double again.
 FOLLOW_WAIT_GROWTH = 1.01
+FINAL_KINDS = ("bad-field", "idempotency-key-reused")
 
 
 class Gateway(PastReads):
@@ -74,15 +75,20 @@ class Gateway(PastReads):
         attempts = self._post("/v1/payments", key, body, lambda json: _expect(check_payment(json, body), Routed), payment.wait or 0)
         return _outcome_of(attempts, attempts.answer)
 
-    def pay_nacha(self, file: bytes, *, debit: int | None = None, rest: bool = False, dry_run: bool = False) -> NachaReport | Unknown:
-        """Pays a NACHA file once, however often it is sent. With `rest`, you undertake to hand `rest_file` to your ACH operator."""
+    def pay_nacha(self, file: bytes, *, debit: int | None = None, rest: bool = False, dry_run: bool = False,
+                  earlier: Literal["none"] | None = None) -> NachaReport | Unknown:
+        """Pays a NACHA file once, however often it is sent. With `rest`, you undertake to hand `rest_file` to your ACH operator.
+
+        With `earlier`, you vouch that no run before the last recovery gave a rest or a returns file.
+        """
         if not isinstance(file, bytes):
             raise TypeError("Give the file's bytes.")
         query = {"rest": str(rest).lower(), "dry_run": str(dry_run).lower()} | ({} if debit is None else {"debit": digits(debit)})
+        if earlier is not None:
+            query["earlier"] = earlier
         attempts = self._transport.insist(f"/v1/nacha?{urlencode(query)}", lambda json: structure(json, NachaReport), body=file,
                                           lasts=len(file) // NACHA_BYTES_PER_SECOND)
-        if attempts.refusal and attempts.count == 1 and attempts.refusal.status == 422:
-            raise attempts.refusal
+        _raise_if_no_copy_can_execute(attempts)
         return _outcome_of(attempts, attempts.answer)
 
     def export_nacha(self, window: int) -> NachaExport:
@@ -238,12 +244,15 @@ class Gateway(PastReads):
         if not isinstance(key, str) or not re.fullmatch("[!-~]{1,255}", key):
             raise TypeError("The idempotency key must be a string of 1 to 255 ASCII characters without spaces.")
         attempts = self._transport.insist(path, parse, key=key, body=body, lasts=lasts)
-        # A refusal speaks for its own attempt alone, and a proxy may have made others. Only one that is about the contents covers those
-        # too, since every attempt shares them: a 422, or the 404 for a return's original.
-        refusal = attempts.refusal
-        if refusal and attempts.count == 1 and (refusal.status == 422 or (refusal.status == 404 and path.endswith("/returns"))):
-            raise refusal
+        _raise_if_no_copy_can_execute(attempts)
         return attempts
+
+
+def _raise_if_no_copy_can_execute(attempts: Attempts[Any]) -> None:
+    """A refusal speaks for its own attempt, and a proxy may have made others. It covers those only if no state of the ledger lifts it."""
+    refusal = attempts.refusal
+    if refusal and attempts.count == 1 and (refusal.kind in FINAL_KINDS or refusal.problem.get("final") is True):
+        raise refusal
 
 
 def _events_path(after: str | int, limit: int) -> str:
@@ -254,7 +263,8 @@ def _outcome_of(attempts: Attempts[Any], told: T | None) -> T | Unknown:
     """`told` is from the last 2xx. A later refusal keeps its id, and says what to change."""
     if told is not None and not attempts.refusal:
         return told
-    return Unknown(detail=attempts.trouble, id=told.id if isinstance(told, Unknown) else None)
+    preface = "It may have executed, or yet execute: keep its key. One attempt was refused: " if attempts.refusal else ""
+    return Unknown(detail=preface + attempts.trouble, id=told.id if isinstance(told, Unknown) else None)
 
 
 def _expect(json: Json, success: type[T]) -> T | NoSuccess:

@@ -35,6 +35,7 @@ CALLS = {
     "open": lambda gateway: [gateway.open_accounts("rent")],
     "state": lambda gateway: [gateway.set_account_state("rent", 0, "frozen")],
     "cancel": lambda gateway: [gateway.cancel("rent")],
+    "nacha": lambda gateway: [gateway.pay_nacha(b"101")],
     "balance": lambda gateway: [gateway.balance(0)],
 }
 
@@ -84,7 +85,7 @@ def test_shared_case(case, call, script):
             assert "id" not in case or str(outcomes[0].id) == case["id"]
             assert "detail" not in case or outcomes[0].detail.endswith(case["detail"])
     if "patience_ms" not in case:
-        assert seen == [("6", None if call == "balance" else "rent", *seen[0][2:])] * len(script)
+        assert seen == [("6", None if call in ("balance", "nacha") else "rent", *seen[0][2:])] * len(script)
 
 
 def test_no_digit_is_lost_and_the_url_may_have_a_path():

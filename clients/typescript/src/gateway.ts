@@ -15,7 +15,7 @@ import type {
 
 /** The gateway refused a request. The message says what to change. */
 export class ProblemError extends Error {
-  constructor(readonly problem: { type: string; title: string; status: number; detail: string; pointer?: string }) {
+  constructor(readonly problem: { type: string; title: string; status: number; detail: string; pointer?: string; final?: true }) {
     super(`${problem.title}. ${problem.detail}`);
   }
 }
@@ -62,6 +62,7 @@ const BIG_FIELDS = new Set([
   "complete_to", "opening_balance", "closing_balance", "change",
 ]);
 const TIME_FIELDS = new Set(["time", "expires_at", "at", "from", "to", "feed_began"]);
+const FINAL_TYPES = new Set(["urn:keelhold:problem:bad-field", "urn:keelhold:problem:idempotency-key-reused"]);
 const VERDICTS = new Set(["settled", "pending", "done", "declined", "discarded", "rejected", "expired"]);
 
 /** Whether a body answers the request. A proxy's own page may have any code and type, and a `status` too. */
@@ -118,14 +119,15 @@ export class Gateway extends PastReads {
 
   /** Pays a NACHA file once, however often it is sent. After `unknown`, send it again. */
   async payNacha(file: Uint8Array | string, options: NachaOptions & Via = {}): Promise<NachaReport | { status: "unknown"; detail: string }> {
-    checkOptions(options, ["debit", "rest", "dryRun", "gateway"]);
+    checkOptions(options, ["debit", "rest", "dryRun", "earlier", "gateway"]);
     if (typeof file !== "string" && !(file instanceof Uint8Array)) throw new TypeError("Give the file's bytes, or its text.");
     const query = new URLSearchParams({ rest: String(options.rest ?? false), dry_run: String(options.dryRun ?? false) });
     if (options.debit !== undefined) query.set("debit", String(options.debit));
+    if (options.earlier !== undefined) query.set("earlier", options.earlier);
     const fields = { ...gatewayHeader("gateway" in options ? { gateway: options.gateway } : {}), "Content-Type": "application/x-nacha" };
     const lasts = file.length / NACHA_BYTES_PER_SECOND;
     const result = await this.insist(`/v1/nacha?${query}`, has("declined_entries"), "POST", fields, file, 0, lasts);
-    if (result.attempts === 1 && result.refusal?.problem.status === 422) throw result.refusal;
+    throwIfNoCopyCanExecute(result);
     return outcomeOf(result, result.reply?.body);
   }
 
@@ -293,10 +295,7 @@ export class Gateway extends PastReads {
     const fields = { ...gatewayHeader(via), "Idempotency-Key": key, "Content-Type": "application/json" };
     const text = JSON.stringify(body, toWire);
     const result = await this.insist(path, fits, "POST", fields, text, 0, lasts);
-    // A refusal speaks for its own attempt alone, and a proxy may have made others. Only one that is about the contents
-    // covers those too, since every attempt shares them: a 422, or the 404 for a return's original.
-    const status = result.refusal?.problem.status;
-    if (result.attempts === 1 && (status === 422 || (status === 404 && path.endsWith("/returns")))) throw result.refusal;
+    throwIfNoCopyCanExecute(result);
     return result;
   }
 
@@ -332,9 +331,15 @@ export class Gateway extends PastReads {
   }
 }
 
+/** A refusal speaks for its own attempt, and a proxy may have made others. It covers those only if no state of the ledger lifts it. */
+function throwIfNoCopyCanExecute({ refusal, attempts }: Attempts): void {
+  if (refusal && attempts === 1 && (FINAL_TYPES.has(refusal.problem.type) || refusal.problem.final === true)) throw refusal;
+}
+
 /** `told` is from the last 2xx. A later refusal keeps its id, and says what to change. */
 function outcomeOf({ refusal, trouble }: Attempts, told: any): any {
-  return told && !refusal ? told : { ...told, status: "unknown", detail: trouble };
+  const preface = refusal ? "It may have executed, or yet execute: keep its key. One attempt was refused: " : "";
+  return told && !refusal ? told : { ...told, status: "unknown", detail: preface + trouble };
 }
 
 /** JSON has only null for NaN and Infinity, and a gateway takes that for a field that is absent. */

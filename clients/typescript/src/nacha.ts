@@ -11,6 +11,8 @@ export interface NachaOptions {
   /** You undertake to hand `rest_file` to your ACH operator. */
   rest?: boolean;
   dryRun?: boolean;
+  /** You vouch that no run before the last recovery gave a rest or a returns file. */
+  earlier?: "none";
 }
 
 /** Each entry is in one of the six totals. Every run gets the same two files, so hand each on once. */

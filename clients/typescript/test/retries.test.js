@@ -22,6 +22,7 @@ const calls = {
   open: (gateway) => gateway.openAccounts("rent", {}, via),
   state: (gateway) => gateway.setAccountState("rent", 0n, "frozen", via),
   cancel: (gateway) => gateway.cancel("rent", via),
+  nacha: (gateway) => gateway.payNacha("101", via),
   balance: (gateway) => gateway.balance(0n),
 };
 
@@ -49,7 +50,7 @@ for (const { rule, scripts, outcome, id, detail, patience_ms, ...one } of cases)
       if (detail) assert.ok(outcomes[0].detail.endsWith(detail));
       if (patience_ms) return;
       assert.equal(new Set(seen).size, 1);
-      assert.ok(call === "balance" || seen[0].startsWith("6 rent "));
+      assert.ok(["balance", "nacha"].includes(call) || seen[0].startsWith("6 rent "));
       assert.equal(seen.length, script.length);
     });
   }
