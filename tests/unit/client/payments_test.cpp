@@ -193,6 +193,7 @@ TEST_F(RoutedPayments, EachRetryOfAnOfferReadsOnFromWhereTheLastGaveUp) {
     gateway()->id();
     payments().offers().await_end(offer, in(20s), [&](const auto& told) { end = told; });
     has_ended = await(end).has_value();
+    run_for(1min);  // as in a longer feed, the pages leave the gateway's memory
   }
   EXPECT_GT(attempts, 2U);
 }
