@@ -154,6 +154,12 @@ groups:
         annotations:
           summary: "Transfers are refused, since {{ $value }} seats' replicas have no room for more history"
 
+      - alert: KeelholdLedgerClosed
+        expr: count without (seat, name) (keelhold_alarm{name="ledger_closed"} == 1) > keelhold_tolerated_faults
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} seats say that the recovered ledger is closed, and pays nothing"
+
       - alert: KeelholdHistoryLost
         expr: count without (seat, name) (keelhold_alarm{name="history_lost"} == 1) > keelhold_tolerated_faults
         labels: {severity: page}

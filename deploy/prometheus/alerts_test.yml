@@ -175,6 +175,21 @@ tests:
           - {labels: '{alertname="KeelholdHistoryLost"}', value: 1}
       - {expr: *firing, eval_time: 3m, exp_samples: []}
 
+  - name: a closed ledger pages as soon as more than f seats say so
+    interval: 1m
+    input_series:
+      - *up
+      - *f
+      - {series: 'keelhold_alarm{seat="0",name="ledger_closed"}', values: 1x10}
+      - {series: 'keelhold_alarm{seat="1",name="ledger_closed"}', values: _x2 1 stale}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="KeelholdLedgerClosed"}', value: 1}
+      - {expr: *firing, eval_time: 3m, exp_samples: []}
+
   - name: refused transfers page as soon as more than f seats say so
     interval: 1m
     input_series:

@@ -2,6 +2,7 @@
 #include "cli/admin_draft.hpp"
 #include "cli/admin_members.hpp"
 #include "cli/admin_officers.hpp"
+#include "cli/admin_open_ledger.hpp"
 #include "cli/admin_orders.hpp"
 #include "cli/admin_propose.hpp"
 #include "cli/admin_seat.hpp"
@@ -167,6 +168,8 @@ Action admin_command(CLI::App& command) {
       raise_version_command);
   add("set-time", "Set the ledger's time right, after wrong clocks have dated it in the future",
       set_time_command);
+  add("open-ledger", "Let a recovered ledger pay, once every lost dismissal, stop and limit has been repeated",
+      open_ledger_command);
   add("delegate", "Appoint or dismiss officers, who sign the orders above, or change the clerk",
       delegate_command);
   add("show-officers", "Print who signs orders at present, and the clerk", show_officers_command);

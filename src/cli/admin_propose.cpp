@@ -5,6 +5,7 @@
 #include "cli/admin_addresses.hpp"
 #include "cli/admin_draft.hpp"
 #include "cli/admin_officers.hpp"
+#include "cli/admin_open_ledger.hpp"
 #include "cli/options.hpp"
 #include "client/socket_shell.hpp"
 #include "cluster/deploy.hpp"
@@ -181,6 +182,7 @@ Expected<Motion> draft_withdrawal(const Cluster& cluster, const DraftOptions& op
       },
       [&](const Delegation& delegation) { return outbid_delegation(cluster, options, delegation); },
       [&](const AddressList& list) { return outbid_addresses(cluster, options, list); },
+      [&](const LedgerOpening& /*opening*/) { return withdraw_opening(cluster, options); },
       [](const Upgrade& /*upgrade*/) -> Expected<Matter> {
         return failure("an upgrade cannot be withdrawn: until it is signed, just delete it");
       },

@@ -5,6 +5,7 @@
 #include "cli/admin_addresses.hpp"
 #include "cli/admin_members.hpp"
 #include "cli/admin_officers.hpp"
+#include "cli/admin_open_ledger.hpp"
 #include "cli/admin_windows.hpp"
 #include "cli/options.hpp"
 #include "client/text_forms.hpp"
@@ -12,6 +13,7 @@
 #include "cluster/plain_words.hpp"
 #include "cluster/provision.hpp"
 #include "cluster/releases.hpp"
+#include "cluster/restated.hpp"
 #include "os/cluster_files.hpp"
 #include "os/random.hpp"
 #include "protocol/limits.hpp"
@@ -269,12 +271,14 @@ Expected<> submit_order(const Cluster& cluster, const Motion& motion, const Admi
                    return failure(
                        "serial {} went to another order, so this one did nothing: propose it again", serial);
                  },
-                 [&](const Executed& executed) {
+                 [&](const Executed& executed) -> Expected<> {
                    const auto* raise = std::get_if<RaiseVersion>(&order.action);
                    if (raise != nullptr && executed.result.verdict != Verdict::ok &&
                        has_reached(raise->version, cluster, options))
                      return report_reached(raise->version, executed.result.position, output);
-                   return report(order, executed, output).map([&] { warn_of_caps(order, desk, output); });
+                   KEELHOLD_TRY(report(order, executed, output));
+                   warn_of_caps(order, desk, output);
+                   return note_version(ClusterDirectory(options.directory), motion);
                  }},
       desk.execute(motion.request(), [&] { return check_order(cluster, order, options, desk, output); }));
 }
@@ -477,6 +481,7 @@ Expected<> check_order(const Cluster& cluster, const NumberedMotion& order, cons
   if (const auto* raise = std::get_if<RaiseVersion>(&order.action))
     return check_version(raise->version, cluster, options);
   KEELHOLD_TRY(check_later_order(order.action, desk));
+  KEELHOLD_TRY(check_not_held_back(order.action, desk));
   const auto* add = std::get_if<AddMember>(&order.action);
   const auto member = member_named_by(order.action);
   if (!member || only_spends_serial(order)) return {};
@@ -551,6 +556,7 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
           [&](const AddressList& list) {
             return submit_addresses(*cluster, {list, motion.signatures}, directory, output);
           },
+          [&](const LedgerOpening& /*opening*/) { return submit_opening(*cluster, motion, options, output); },
           [&](const ImageList& /*list*/) { return submit_images(*cluster, motion, directory, output); },
           [&](const Founding& /*founding*/) { return submit_images(*cluster, motion, directory, output); },
           [&](const WardenList& list) {

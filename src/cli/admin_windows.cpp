@@ -18,7 +18,8 @@ Expected<> close_window(OperatorDesk& desk, WindowNumber window, Output& output)
     output.say("Window {} is closed already, since before journal position {}.", window, result->position);
   } else if (result->disposition == Disposition::too_early) {
     return failure(
-        "it is too early to close window {}: it has not begun, or {} closed windows are still unsettled",
+        "it is too early to close window {}: it has not begun, {} closed windows are still unsettled, or the "
+        "ledger has not been opened since its recovery",
         window, limits::unsettled_windows);
   } else {
     return failure("there is no window {}: the first is 1", window);

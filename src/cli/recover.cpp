@@ -5,9 +5,11 @@
 #include <sstream>
 
 #include "cli/options.hpp"
+#include "cli/recover_in_force.hpp"
 #include "cluster/local.hpp"
 #include "cluster/next_cluster.hpp"
 #include "cluster/plain_words.hpp"
+#include "cluster/restated.hpp"
 #include "disaster/findings.hpp"
 #include "os/clock.hpp"
 
@@ -45,16 +47,21 @@ Expected<> add_named(const char* flag, const std::vector<std::string>& named, Ro
   return {};
 }
 
-Expected<SignedDelegation> load_signed_delegation(const Cluster& lost, const fs::path& file) {
-  if (file.empty()) return SignedDelegation{};
+Expected<Delegation> load_signed_delegation(const Cluster& lost, const ClusterDirectory& directory,
+                                            const fs::path& file) {
+  if (file.empty()) return Delegation{};
   const auto motion = load_motion(file);
   KEELHOLD_TRY(motion);
-  const auto* delegation = std::get_if<Delegation>(&motion->matter);
-  if (delegation == nullptr || digest_of(motion->genesis) != lost.id() || motion->missing() > 0)
-    return failure(
-        "--delegation: {} is no delegation that enough of the lost cluster's operators have signed",
-        file.string());
-  return SignedDelegation{*delegation, motion->signatures};
+  if (const auto* delegation = std::get_if<Delegation>(&motion->matter); delegation && motion->missing() == 0) {
+    const Digest signed_for = digest_of(motion->genesis);
+    const auto& descent = lost.genesis().descent;
+    // The lost cluster began with it, as its directory has noted.
+    const bool is_inherited = descent && descent->parent == signed_for &&
+                              load_delegation(directory).value_or(SignedDelegation{}).delegation == *delegation;
+    if (signed_for == lost.id() || is_inherited) return *delegation;
+  }
+  return failure("--delegation: {} is no delegation that enough of the lost cluster's operators have signed",
+                 file.string());
 }
 
 Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost) {
@@ -70,7 +77,7 @@ Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost)
     return failure("--ignore-seat: seat {} is not among the survivors", *survivors.ignored.rbegin());
   KEELHOLD_TRY(check_every_disk_is_read(machine, survivors));
   for (const Seat seat : options.ignored) survivors.directories.erase(seat);
-  const auto delegation = load_signed_delegation(*cluster, options.delegation);
+  const auto delegation = load_signed_delegation(*cluster, lost, options.delegation);
   KEELHOLD_TRY(delegation);
   survivors.delegation = *delegation;
   survivors.trusted = options.trusted;
@@ -83,7 +90,9 @@ Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost)
   return survivors;
 }
 
-void report(const Descent& descent, const Thresholds& thresholds, Output& output) {
+void report(const Descent& descent, const Cluster& cluster, const std::optional<RecoveryTerms>& terms,
+            Output& output) {
+  const Lines text = describe(descent, cluster, terms);
   output.json = {{"entries", descent.journal_size},
                  {"journal_root", to_hex(descent.found_root())},
                  {"ledger", to_hex(descent.found_ledger())},
@@ -92,8 +101,16 @@ void report(const Descent& descent, const Thresholds& thresholds, Output& output
                  {"intact_logs", intact_logs(descent.survivors, descent.flaws)},
                  {"trusted_seat", descent.trusted ? nlohmann::ordered_json(*descent.trusted) : nullptr},
                  {"accepted_locks", descent.accepted},
-                 {"text", describe(descent, thresholds)}};
-  for (const std::string& line : describe(descent, thresholds)) output.say("{}", line);
+                 {"text", text}};
+  for (const std::string& line : text) output.say("{}", line);
+  if (!terms) return;
+  output.json["ledger_version"] = terms->version;
+  output.json["delegation"] = terms->delegation.number;
+  output.json["holes"] = nlohmann::ordered_json::array();
+  for (const auto& [first, last] : terms->holes)
+    output.json["holes"].push_back({{"first_segment", first}, {"last_segment", last}});
+  if (terms->delegation.number > 0)
+    output.say("If the root has signed a later delegation, recover with --delegation and that motion.");
 }
 
 void report_end_of_stores(const std::optional<EndOfStores>& end, Output& output) {
@@ -128,13 +145,6 @@ void report_stores_ahead(const std::vector<StoreAhead>& stores, Output& output) 
   }
 }
 
-void report_delegation(const Delegation& in_force, Output& output) {
-  output.json["delegation"] = in_force.number;
-  if (in_force.number == 0) return;
-  for (const std::string& line : describe_staff(in_force)) output.say("{}", line);
-  output.say("If the root has signed a later delegation, recover with --delegation and that motion.");
-}
-
 // Counts the file's rows, since a recovery that was cut short and is finished now has nothing else.
 void report_left_out(std::istream& csv, const std::string& where, Output& output) {
   u64 transfers = 0;
@@ -154,14 +164,20 @@ void report_left_out(std::istream& csv, const std::string& where, Output& output
       "rest: see docs/operator/recovery.md#gateways. The operators must check their orders too.");
 }
 
-Expected<> report_left_out(const ClusterDirectory& directory, Output& output) {
+// All the findings of the recovery that made this directory.
+Expected<> report_recovered(const ClusterDirectory& directory, Output& output) {
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
+  const auto terms = load_recovery_terms(*cluster, directory);
+  KEELHOLD_TRY(terms);
+  report(*cluster->genesis().descent, *cluster, *terms, output);
   report_end_of_stores(end_of_stores(directory), output);
   report_stores_ahead(stores_ahead(directory), output);
-  report_delegation(load_delegation(directory).value_or(SignedDelegation{}).delegation, output);
   std::ifstream csv(directory.left_out());
   if (!csv) return failure("the ledger is recovered, but {} cannot be read", directory.left_out().string());
   report_left_out(csv, fmt::format("They are listed in {}.", directory.left_out().string()), output);
   output.json["left_out"] = directory.left_out();
+  if (const auto in_force = protections(directory)) report_protections(*in_force, output);
   return {};
 }
 
@@ -192,10 +208,7 @@ Expected<> recover_here(const Options& options, const ClusterDirectory& director
     warn_of_earlier_run();
   const auto kept = recover_in_place(directory, *survivors, options.images);
   KEELHOLD_TRY(kept);
-  const auto cluster = load_cluster(directory.genesis());
-  KEELHOLD_TRY(cluster);
-  report(*cluster->genesis().descent, *cluster, output);
-  KEELHOLD_TRY(report_left_out(directory, output));
+  KEELHOLD_TRY(report_recovered(directory, output));
   if (!fs::exists(*kept)) return {};
   output.json["kept"] = *kept;
   output.say("The old disks are kept in {}. `keelhold up` starts the new cluster.", kept->string());
@@ -210,8 +223,7 @@ Expected<> recover_elsewhere(const Options& options, const Cluster& cluster, con
   const auto founding =
       recover_into(lost, survivors, *plan, options.images.value_or(built_images(plan->drill)), directory);
   KEELHOLD_TRY(founding);
-  report(*founding->genesis.descent, cluster, output);
-  KEELHOLD_TRY(report_left_out(directory, output));
+  KEELHOLD_TRY(report_recovered(directory, output));
   const auto last = list_in_force(cluster, lost.images());
   const bool has_same_images =
       last && encode(last->compilations) == encode(std::get<Founding>(founding->matter).images.compilations);
@@ -246,19 +258,18 @@ Expected<> recover(const Options& options, Output& output) {
   KEELHOLD_TRY(survivors);
   if (options.only_examine && options.motion.empty() && is_recovered_and_unused(lost, *survivors)) {
     warn_of_earlier_run();
-    report(*cluster->genesis().descent, *cluster, output);
-    return report_left_out(lost, output);
+    return report_recovered(lost, output);
   }
   if (!options.only_examine) return recover_elsewhere(options, *cluster, lost, *survivors, output);
   const auto motion = load_motion(options.motion);
   const auto found = examine(lost, motion ? at_date_of(*motion, *survivors) : *survivors);
   KEELHOLD_TRY(found);
-  report(found->descent, *cluster, output);
+  report(found->descent, *cluster, found->terms, output);
   report_end_of_stores(found->end_of_stores, output);
   report_stores_ahead(found->stores_ahead, output);
-  report_delegation(found->delegation, output);
   std::istringstream csv(found->left_out);
   report_left_out(csv, "A recovery lists them in a file.", output);
+  report_protections(found->protections, output);
   if (options.motion.empty()) return {};
   KEELHOLD_TRY(motion);
   KEELHOLD_TRY(check_concerns(*motion, *cluster, lost.root()));

@@ -13,8 +13,8 @@ Expected<LocalGateways> LocalGateways::open_without_keys(const std::filesystem::
   auto cluster = load_cluster(directory / "genesis");
   KEELHOLD_TRY(cluster);
   // One that is damaged, or is an earlier cluster's, is only a hint that is lost.
-  if (const auto saved = load_address_list(directory / "gateways")) cluster->learn(*saved);
-  return LocalGateways(std::move(*cluster), directory / "gateways");
+  if (const auto saved = load_address_list(directory / gateway_state_name)) cluster->learn(*saved);
+  return LocalGateways(std::move(*cluster), directory / gateway_state_name);
 }
 
 // A command that only reads may have no right to write here, and then the state directory is not its own.

@@ -1,12 +1,19 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 
 #include "client/core/envelope.hpp"
+#include "client/default_books.hpp"
 #include "protocol/clearing.hpp"
 #include "protocol/genesis.hpp"
 
 namespace keelhold {
+
+inline constexpr const char* gateway_state_name = "gateways";
+inline constexpr const char* envelope_keys_name = "envelope-keys";
+// All that gateways keep in a directory, apart from the keys with which they sign.
+inline constexpr std::array gateways_own_files{gateway_state_name, envelope_keys_name, default_books_name};
 
 // The gateways of a cluster directory. Any number of processes may act as one of them at once.
 class LocalGateways {
@@ -32,7 +39,7 @@ class LocalGateways {
   // For the key caches of all books and processes.
   std::filesystem::path key_cache_directory() const { return state_directory_ / "keys"; }
   // Each file there is one of the member's, as `keelhold admin make-key` writes it.
-  std::filesystem::path envelope_key_directory() const { return state_directory_.parent_path() / "envelope-keys"; }
+  std::filesystem::path envelope_key_directory() const { return state_directory_.parent_path() / envelope_keys_name; }
   // Warns once of each file that is no key, and goes on without it.
   EnvelopeKeys::Load envelope_keys(Runtime& runtime) const;
   // Where format 1 kept it.

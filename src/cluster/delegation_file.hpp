@@ -10,7 +10,7 @@ namespace keelhold {
 
 struct SignedDelegation {
   Delegation delegation;
-  std::vector<OperatorSignature> signatures;  // none once a recovery has made it part of the journal
+  std::vector<OperatorSignature> signatures;  // none if the cluster's founding states it
 };
 
 // With number 0 if there is no such file.

@@ -67,6 +67,9 @@ Expected<PlanKeys> make_keys(const ClusterPlan& plan, const Ancestor* ancestor,
       if (const auto config = load_warden_config(ancestor->directory.warden_config(seat)))
         console = config->console;
     }
+    // A backup need not have it, and `up` cannot do without.
+    if (!fs::exists(ancestor->directory.console_key()) && (plan.one_machine || !console))
+      console = make(directory.console_key());
     KEELHOLD_TRY(console);
     keys = {ancestor->cluster.genesis().operators, ancestor->cluster.genesis().clerk, *console};
   } else {
@@ -339,8 +342,14 @@ Expected<Motion> deploy(ClusterPlan plan, const std::optional<fs::path>& images,
                         : carry_images(ancestor->cluster, *draft, ancestor->directory.images(), directory.images());
   if (!list && !images) return failure("{}: name the images to run with --images", list.error().message);
   KEELHOLD_TRY(list);
+  KEELHOLD_TRY(check_runs_version(*list, directory.images(),
+                                  ancestor != nullptr ? std::max(ancestor->terms.version, first_version_to_keep_closed)
+                                                      : plan.ledger_version));
   Founding matter{{to_toml(plan), keys->console}, *list};
-  if (ancestor != nullptr) matter.settings.left_out = ancestor->left_out;
+  if (ancestor != nullptr) {
+    matter.settings.left_out = ancestor->left_out;
+    matter.settings.recovery.terms = ancestor->terms;
+  }
   genesis.salt = matter.salt();
   for (const auto& [file, seeds] : secrets) KEELHOLD_TRY(store_key_seeds(file, seeds));
   if (ancestor == nullptr)

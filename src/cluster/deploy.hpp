@@ -11,7 +11,8 @@ struct Ancestor {
   const Cluster& cluster;
   const ClusterDirectory& directory;
   Descent descent;
-  Digest left_out{};  // as in FoundingSettings
+  Digest left_out{};  // these two are as in FoundingSettings
+  RecoveryTerms terms;
 };
 
 // Writes the founding motion, which it also returns, and the public files that the motion names by their

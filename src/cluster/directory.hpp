@@ -30,6 +30,8 @@ class ClusterDirectory {
   Path address_list() const { return root_ / address_list_name; }
   // The latest that was seen to come into force here.
   Path delegation() const { return root_ / "delegation"; }
+  // The last order that was seen to raise the ledger's version here.
+  Path version_motion() const { return root_ / "version.motion"; }
   Path founding_motion() const { return root_ / "founding.motion"; }
   // In what `upgrade --into` wrote. In a cluster's directory, it is the upgrade to format 2.
   Path upgrade_motion() const { return root_ / "upgrade.motion"; }
@@ -86,6 +88,7 @@ class ClusterDirectory {
             warden_list(),
             address_list(),
             delegation(),
+            version_motion(),
             founding_motion(),
             upgrade_motion(),
             applied_upgrade(),

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/delegation_file.hpp"
 #include "cluster/deploy.hpp"
 #include "cluster/provision.hpp"
 #include "cluster/upgraded_state.hpp"
@@ -162,6 +163,8 @@ Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<f
   KEELHOLD_TRY(addresses);
   if (addresses->list.number > 0 && !is_authentic(*cluster, *addresses))
     return failure("{} is not signed by this cluster's operators", handout.address_list().string());
+  const auto delegation = load_delegation(handout);
+  KEELHOLD_TRY(delegation);
   const FoundingSettings& settings = std::get<Founding>(motion.matter).settings;
   const auto plan = store_signed_plan(settings.plan, directory);
   KEELHOLD_TRY(plan);
@@ -183,6 +186,9 @@ Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<f
                        : import_images(*cluster, motion.approval(), duties->roles, handout.images(),
                                        directory.images()));
   KEELHOLD_TRY(store_motion(motion, directory.founding_motion()));
+  if (const auto terms = motion.recovery_terms()) KEELHOLD_TRY(note_delegation(directory, {terms->delegation}));
+  if (is_authentic(*cluster, DelegationRequest{delegation->delegation, delegation->signatures}))
+    KEELHOLD_TRY(note_delegation(directory, *delegation));
   if (!wardens->list.appointments.empty())
     KEELHOLD_TRY(store_file(directory.warden_list(), encode(*wardens), Readers::everyone));
   if (addresses->list.number > 0)

@@ -12,12 +12,15 @@ namespace fs = std::filesystem;
 // One line of text, so that it survives mail.
 constexpr std::string_view prefix = "keelhold-motion-1:";
 constexpr std::size_t max_motion_bytes = 4 * mib;
+// What follows StatedTerms is an optional, so it begins with 0 or 1.
+constexpr u8 terms_tag = 2;
 
 Digest subject_of(const Motion& motion) {
   return std::visit(Overloaded{[&](const Founding& /*founding*/) { return motion.approval().subject(); },
                                [&](const Upgrade& /*upgrade*/) { return motion.approval().subject(); },
                                [](const NumberedMotion& order) { return order.command().digest(); },
                                [](const StopMotion& stop) { return digest_of(stop.command()); },
+                               [](const LedgerOpening& opening) { return digest_of(opening.command()); },
                                [](const DelegatedMotion& order) { return digest_of(order.command()); },
                                [](const auto& kind) { return digest_of(kind); }},
                     motion.matter);
@@ -32,13 +35,18 @@ bool carries_on(const Genesis& genesis, const Cluster& known) {
   const auto lasting = [](const Genesis& one) {
     return std::tie(one.version, one.opening, one.gateway_keys, one.invented, one.segment_bits);
   };
-  // The findings are read with the new cluster's f, so that must be the f by which they were made.
   if (genesis.seats.size() != known.seats()) return false;
   return genesis.descent && genesis.descent->parent == known.id() &&
          genesis.descent->origin == known.ledger_id() &&
          genesis.operator_threshold == known.genesis().operator_threshold &&
          keeps_enough_operators(genesis.operators, known.genesis()) &&
          lasting(genesis) == lasting(known.genesis());
+}
+
+// Unless the founding states an f, its findings are read with the new cluster's.
+bool reads_findings_by_f_of(const Cluster& known, const Motion& founding) {
+  const auto terms = founding.recovery_terms();
+  return known.f() == (terms ? terms->faults : founding.cluster().f());
 }
 
 template <class Order>
@@ -48,6 +56,20 @@ const Order* order_in(const Matter& matter) {
 }
 
 }  // namespace
+
+Bytes StatedTerms::encoding() const {
+  if (!terms) return {};
+  Bytes bytes{terms_tag};
+  append_encoded(bytes, *terms);
+  return bytes;
+}
+
+bool StatedTerms::decode_from(codec::Reader& reader) {
+  terms.reset();
+  if (reader.at_end() || reader.rest().front() != terms_tag) return true;
+  u8 tag = 0;
+  return reader.read(tag) && reader.read(terms.emplace());
+}
 
 DelegatedCommand DelegatedMotion::command() const {
   return std::visit([&](const auto& kind) { return DelegatedCommand{under, kind.command()}; }, order);
@@ -59,6 +81,11 @@ Matter matter_under(const Delegation& in_force, Matter matter) {
   const auto* order = std::get_if<NumberedMotion>(&matter);
   if (order != nullptr && !is_for_root(order->action)) return DelegatedMotion{in_force, *order};
   return matter;
+}
+
+std::optional<RecoveryTerms> Motion::recovery_terms() const {
+  const auto* founding = std::get_if<Founding>(&matter);
+  return founding != nullptr ? founding->settings.recovery.terms : std::nullopt;
 }
 
 Delegation Motion::under() const {
@@ -116,7 +143,7 @@ Expected<> check_concerns(const Motion& motion, const Cluster& known, const fs::
       (have_same_operators(moved, known.genesis()) || carries_on(moved, known)))
     return {};
   // Signatures on any other kind of motion must not pass for the operators' word on a new genesis file.
-  if (motion.is_founding() && carries_on(moved, known))
+  if (motion.is_founding() && carries_on(moved, known) && reads_findings_by_f_of(known, motion))
     return check_not_withdrawn(directory, digest_of(moved));
   return failure(
       "this motion is for another cluster than the one in {}, and not its recovery: do not act on it",

@@ -5,10 +5,20 @@
 // else.
 
 #include "cluster/operator_keys.hpp"
+#include "disaster/in_force.hpp"
+#include "execution/closed_ledger.hpp"
 #include "host/images.hpp"
 #include "protocol/upgrade.hpp"
 
 namespace keelhold {
+
+// Absent from the founding of a new ledger, and from an earlier release's. It then takes no bytes.
+struct StatedTerms {
+  std::optional<RecoveryTerms> terms;
+
+  Bytes encoding() const;
+  bool decode_from(codec::Reader& reader);
+};
 
 // What a founding settles besides the genesis file. Every warden's and agent's configuration is made from it.
 struct FoundingSettings {
@@ -16,6 +26,7 @@ struct FoundingSettings {
 
   std::string plan;     // as to_toml() writes it
   PublicKey console{};  // may ask wardens for their status, and for rebuilds
+  StatedTerms recovery;
   // Of a recovery's ClusterDirectory::left_out(), from which members learn what they must pay again.
   std::optional<Digest> left_out;
 };
@@ -65,7 +76,7 @@ struct DelegatedMotion {
 };
 
 using Matter = std::variant<NumberedMotion, ImageList, WardenList, FoundingWithdrawal, Founding, Upgrade,
-                            StopMotion, Delegation, DelegatedMotion, AddressList>;
+                            StopMotion, Delegation, DelegatedMotion, AddressList, LedgerOpening>;
 
 // The matter as it must be signed while that delegation is in force.
 Matter matter_under(const Delegation& in_force, Matter matter);
@@ -86,6 +97,8 @@ struct Motion {
   std::size_t missing(const Cluster* known = nullptr) const;
 
   bool is_founding() const { return std::holds_alternative<Founding>(matter); }
+  // Nothing unless it is a founding that states them.
+  std::optional<RecoveryTerms> recovery_terms() const;
   // Only of a founding, an upgrade, or a list of images.
   Approval approval() const;
   // The delegation whose officers sign it. None, if the root does.

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "client/default_books.hpp"
+#include "client/local_gateways.hpp"
 #include "cluster/data_folders.hpp"
 #include "cluster/provision.hpp"
 #include "os/descriptor.hpp"
@@ -193,7 +193,7 @@ fs::path NextCluster::newest(const fs::path& part) const {
 }
 
 Expected<> copy_gateways_notes(const ClusterDirectory& from, const ClusterDirectory& to) {
-  for (const char* name : {"gateways", default_books_name}) {
+  for (const char* name : gateways_own_files) {
     if (!fs::exists(from.root() / name)) continue;
     fs::copy(from.root() / name, to.root() / name,
              fs::copy_options::recursive | fs::copy_options::overwrite_existing);

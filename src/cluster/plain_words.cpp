@@ -273,7 +273,8 @@ Lines describe(const ImageList& list) {
 // The plan is shown as it is. A machine refuses one that has anything but its settings, each in one form.
 Lines describe(const Founding& founding) {
   const auto& [settings, images] = founding;
-  const auto& [plan, console, left_out] = settings;
+  // The recovery's terms are among the findings, with the genesis file.
+  const auto& [plan, console, recovery, left_out] = settings;
   Lines lines{"Every warden and host takes its settings from this plan:", "  | "};
   for (const char letter : plan) {
     if (letter == '\n') {
@@ -331,6 +332,14 @@ Lines describe(const WardenList& list) {
   return lines;
 }
 
+Lines describe(const LedgerOpening& opening) {
+  const auto& [position] = opening;
+  return {fmt::format("OPEN the recovered ledger for payments, for good, as it stands before journal position {}.",
+                      position),
+          "First check that every lost dismissal, stop and limit has been repeated. Any later entry makes this "
+          "order void."};
+}
+
 Lines describe(const FoundingWithdrawal& withdrawal) {
   static_assert(std::is_empty_v<std::remove_cvref_t<decltype(withdrawal)>>);
   return {
@@ -359,35 +368,38 @@ Lines describe(const HistoryPlan& history, const Cluster& cluster) {
   return lines;
 }
 
+Lines describe(const RecoveryTerms& terms, const Numbering& positions, u64 segment_entries) {
+  const auto& [faults, version, delegation, holes] = terms;
+  Lines lines;
+  for (const auto& [first, last] : holes) {
+    add(lines,
+        "  HOLE: segments {} to {} of its history are lost, with the positions {} to {}. Those entries can never be "
+        "read again, and nothing has checked the balances against the journal.",
+        first, last, positions.number_of(first * segment_entries),
+        positions.number_of((last + 1) * segment_entries - 1));
+  }
+  add(lines, "  These findings are by the lost cluster's f, which was {}.", faults);
+  add(lines, "The ledger is at version {}, and is CLOSED until the root opens it.", version);
+  append(lines, delegation != Delegation{} ? describe_staff(delegation)
+                                           : Lines{"It has no officers, so the root gives every order."});
+  return lines;
+}
+
 // All of a Descent that depends on the recovery's date.
 Lines describe_leaps(const Descent& descent) {
   Lines lines;
   if (descent.renumbering.date != Time{}) {
-    add(lines, "  Its numbers leap to the date {}. That must be later than the lost cluster ever ran.",
+    add(lines, "Its numbers leap to the date {}. That must be later than the lost cluster ever ran.",
         words_for(descent.renumbering.date));
   }
   for (const auto& [index, position] : descent.renumbering.positions.leaps)
-    add(lines, "  After {} entries, positions go on from {}.", index, position);
-  add(lines, "  With all its leaps, the journal has root {}, and the ledger digest {}.",
+    add(lines, "After {} entries, positions go on from {}.", index, position);
+  add(lines, "With all its leaps, the journal has root {}, and the ledger digest {}.",
       to_hex(descent.journal_root), to_hex(descent.ledger));
   return lines;
 }
 
-}  // namespace
-
-Lines describe_staff(const Delegation& delegation) {
-  const auto& [number, officers, threshold, clerk] = delegation;
-  Lines lines;
-  add(lines, "Under {}, any {} of these {} officers can give every order, and so create money:",
-      number > 0 ? fmt::format("delegation {}", number) : "the genesis file", threshold, officers.size());
-  for (std::size_t index = 0; index < officers.size(); ++index)
-    add(lines, "  officer {}: key {}", index, to_hex(officers[index]));
-  add(lines, "Each of them may read the whole journal and close windows. So may the clerk, with key {}.",
-      to_hex(clerk));
-  return lines;
-}
-
-Lines describe(const Descent& descent, const Thresholds& thresholds) {
+Lines describe_findings(const Descent& descent, const Thresholds& thresholds, bool has_holes) {
   const auto& [origin, parent, ledger, time, journal_size, journal_root, proved_size, survivors, trusted,
                accepted, flaws, renumbering] = descent;
   Lines lines;
@@ -424,13 +436,20 @@ Lines describe(const Descent& descent, const Thresholds& thresholds) {
                 : "Those that this recovery did not add were in flight. Their senders did send them, but may "
                   "have been told otherwise.");
   }
+  if (!renumbering.is_empty()) {
+    add(lines,
+        "  The recovery and void_ids entries at the end are its own, so that no lost position, account "
+        "number or id is given out again. So is any delegation that the disks lacked, and any raise of the version.");
+    add(lines, "  The numbers of lost settlement windows ARE given out again. Before you pay or settle another, compare its nets with what was already paid.");
+  }
+  const std::string_view where = has_holes ? "in the balances, though those in a HOLE are not in the journal" : "here";
   // To trust one seat is to overrule any other that is ahead of it.
   const std::vector<Seat> intact = trusted ? std::vector<Seat>{} : intact_logs(survivors, flaws);
   if (const std::vector<Seat> witnessed = witnessed_logs(intact, flaws); witnessed.size() >= thresholds.quorum()) {
     add(lines,
         "  Complete: unless more than {} of seats {} were broken into or rolled back, every saved transfer "
-        "is here.",
-        thresholds.f(), witnessed);
+        "is {}.",
+        thresholds.f(), witnessed, where);
     return lines;
   }
   add(lines,
@@ -438,22 +457,42 @@ Lines describe(const Descent& descent, const Thresholds& thresholds) {
       "Have "
       "gateways compare their records, and repeat the last revocations.",
       proved_size > 0 ? renumbering.positions.number_of(proved_size - 1) + 1 : 0);
-  if (journal_size > proved_size)
-    add(lines,
-        "  The recovery and void_ids entries at the end are its own, so that no lost position, account "
-        "number or id is given out again. So is any delegation that the disks lacked.");
-  if (!renumbering.is_empty())
-    add(lines, "  The numbers of lost settlement windows ARE given out again. Before you pay or settle another, compare its nets with what was already paid.");
   if (intact.size() >= thresholds.blocking_set()) {
     add(lines,
         "  If {} of the logs of seats {} are honest and were in use to the end, every saved transfer is "
-        "here.",
-        thresholds.blocking_set(), intact);
+        "{}.",
+        thresholds.blocking_set(), intact, where);
   }
   return lines;
 }
 
-Lines describe(const Cluster& cluster) {
+}  // namespace
+
+Lines describe_staff(const Delegation& delegation) {
+  const auto& [number, officers, threshold, clerk] = delegation;
+  Lines lines;
+  add(lines, "Under {}, any {} of these {} officers can give every order, and so create money:",
+      number > 0 ? fmt::format("delegation {}", number) : "the genesis file", threshold, officers.size());
+  for (std::size_t index = 0; index < officers.size(); ++index)
+    add(lines, "  officer {}: key {}", index, to_hex(officers[index]));
+  add(lines, "Each of them may read the whole journal and close windows. So may the clerk, with key {}.",
+      to_hex(clerk));
+  return lines;
+}
+
+Lines describe(const Descent& descent, const Cluster& cluster, const std::optional<RecoveryTerms>& terms) {
+  if (!terms) {
+    Lines lines = describe_findings(descent, cluster, false);
+    add(lines, "  That holds if the lost cluster's f was {}, and no segment of its history is lost.", cluster.f());
+    return lines;
+  }
+  const Thresholds lost = Thresholds::of(cluster.seats(), terms->faults).value_or(cluster.thresholds());
+  Lines lines = describe_findings(descent, lost, !terms->holes.empty());
+  append(lines, describe(*terms, descent.renumbering.positions, cluster.segment_entries()));
+  return lines;
+}
+
+Lines describe(const Cluster& cluster, const std::optional<RecoveryTerms>& terms) {
   const auto& [salt, faults, seats, operators, operator_threshold, opening, max_lease, min_handover_gap,
                segment_bits, checkpoint_blocks, checkpoint_operations, gateway_keys, clerk, descent, invented, version] =
       cluster.genesis();
@@ -478,7 +517,7 @@ Lines describe(const Cluster& cluster) {
   add(lines, "It opened with {} gateways, whose gateway-public-keys has sha256sum {}.", gateways,
       to_hex(gateway_keys));
   append(lines, invented ? describe(*invented, cluster) : Lines{"Its journal began empty."});
-  if (descent) append(lines, describe(*descent, cluster));
+  if (descent || terms) append(lines, describe(descent.value_or(Descent{}), cluster, terms));
   if (descent && !descent->renumbering.is_empty()) append(lines, describe_leaps(*descent));
   return lines;
 }
@@ -489,7 +528,7 @@ Lines describe(const Motion& motion, const Cluster* known) {
   Lines lines;
   if (motion.is_founding()) {
     add(lines, "This motion FOUNDS a cluster.");
-    append(lines, describe(cluster));
+    append(lines, describe(cluster, motion.recovery_terms()));
   } else {
     add(lines, "This motion is for cluster {}.", to_hex(digest_of(genesis)));
   }

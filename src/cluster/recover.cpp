@@ -22,6 +22,10 @@ fs::path stores_ahead_file(const ClusterDirectory& directory) {
   return directory.recovered() / "stores-ahead";
 }
 
+fs::path protections_file(const ClusterDirectory& directory) {
+  return directory.recovered() / "protections";
+}
+
 Expected<> check_new_keys(const Cluster& lost, const PlanKeys& keys) {
   if (!keeps_enough_operators(keys.operators, lost.genesis())) {
     return failure(
@@ -37,6 +41,20 @@ Expected<> check_new_keys(const Cluster& lost, const PlanKeys& keys) {
                    to_hex(seat.warden));
   }
   return {};
+}
+
+// The delegation outlasts the recovery, and the first one copies the root's keys and the clerk's. So a key
+// that the plan drops could still give orders, or read the journal.
+Expected<> check_dropped_keys_are_dismissed(const Genesis& lost, const PlanKeys& keys, const Delegation& in_force) {
+  std::vector<PublicKey> dropped = lost.operators;
+  dropped.push_back(lost.clerk);
+  std::erase_if(dropped, [&](const PublicKey& key) { return key == keys.clerk || std::ranges::count(keys.operators, key) > 0; });
+  const auto named = std::ranges::find_if(dropped, [&](const PublicKey& key) { return in_force.names(key); });
+  if (named == dropped.end()) return {};
+  return failure(
+      "the plan drops key {}, but delegation {} names it, and would stay in force. Have the root sign one without "
+      "it, by `keelhold admin delegate --number {}`, and give that as --delegation",
+      to_hex(*named), in_force.number, in_force.number + 1);
 }
 
 Expected<Examination> write_ledger(const Cluster& cluster, const ClusterDirectory& lost,
@@ -57,9 +75,11 @@ Expected<Examination> write_ledger(const Cluster& cluster, const ClusterDirector
   const auto written = CheckpointFile::write(**files, Height{}, salvaged->ledger.snapshot());
   KEELHOLD_TRY(written);
   salvaged->descent.ledger = written->name().manifest;
-  Examination findings{salvaged->descent, to_csv(salvaged->left_out)};
+  Examination findings{.descent = salvaged->descent, .left_out = to_csv(salvaged->left_out), .terms = salvaged->terms};
+  KEELHOLD_TRY(
+      store_file(protections_file(directory), encode(protections_in(salvaged->ledger.state())), Readers::everyone));
   KEELHOLD_TRY(store_file(directory.left_out(), bytes_of(findings.left_out), Readers::owner));
-  KEELHOLD_TRY(note_delegation(directory, {salvaged->ledger.state().delegation()}));
+  KEELHOLD_TRY(note_delegation(directory, {salvaged->terms.delegation}));
   if (salvaged->end_of_stores)
     KEELHOLD_TRY(
         store_file(end_of_stores_file(directory), encode(*salvaged->end_of_stores), Readers::everyone));
@@ -70,13 +90,26 @@ Expected<Examination> write_ledger(const Cluster& cluster, const ClusterDirector
   return findings;
 }
 
+// deploy() would refuse them too, but only once the journal has been executed again.
+Expected<> check_images_in_force(const Cluster& cluster, const ClusterDirectory& lost) {
+  const auto newest = list_in_force(cluster, lost.images()).and_then([&](const ImageList& list) {
+    return newest_version_run_by(list, lost.images());
+  });
+  if (!newest || *newest >= first_version_to_keep_closed) return {};
+  return failure(
+      "the images in force are of an earlier release, which cannot keep a recovered ledger closed: add --images {}",
+      built_images(is_drill(lost.plan())).string());
+}
+
 Expected<Motion> found(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
                        const ClusterPlan& plan, const std::optional<fs::path>& images,
                        const ClusterDirectory& directory) {
+  if (!images) KEELHOLD_TRY(check_images_in_force(cluster, lost));
   const auto findings = write_ledger(cluster, lost, survivors, directory);
   KEELHOLD_TRY(findings);
+  if (plan.keys) KEELHOLD_TRY(check_dropped_keys_are_dismissed(cluster.genesis(), *plan.keys, findings->terms.delegation));
   fs::copy(lost.gateway_public_keys(), directory.gateway_public_keys());
-  const Ancestor ancestor{cluster, lost, findings->descent, findings->left_out_digest()};
+  const Ancestor ancestor{cluster, lost, findings->descent, findings->left_out_digest(), findings->terms};
   auto founding = deploy(plan, images, directory, &ancestor);
   if (!founding || plan.keys) return founding;
   fs::copy(lost.keys(), directory.keys(), fs::copy_options::recursive);
@@ -90,7 +123,6 @@ std::string kept_name(const Digest& lost) {
 
 // The plan with the lost cluster's ledger.
 Expected<ClusterPlan> adapt(ClusterPlan plan, const Cluster& cluster, const ClusterDirectory& lost) {
-  // Whoever reads the new genesis file judges the findings by its f.
   if (plan.seats.size() != cluster.seats()) {
     return failure("the plan has {} seats, and a recovery keeps the lost cluster's {}", plan.seats.size(),
                    cluster.seats());
@@ -123,6 +155,23 @@ Expected<> link_stores(const ClusterDirectory& lost, const Survivors& survivors,
   return {};
 }
 
+// Where the cluster ran. A recovery in place sets it aside in a folder there.
+ClusterDirectory served_from(const Cluster& cluster, const ClusterDirectory& lost) {
+  const fs::path root = fs::canonical(lost.root());
+  return ClusterDirectory(root.filename() == kept_name(cluster.id()) ? root.parent_path() : root);
+}
+
+// Without them, all history that no replica has would pass for lost.
+Expected<> check_has_its_stores(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors) {
+  const ClusterDirectory served = served_from(cluster, lost);
+  const auto is_store = [](const auto& given) { return given.second.role == Role::vault; };
+  if (served.root() == fs::canonical(lost.root()) || !fs::exists(served.recovered() / stores_kept_mark) ||
+      std::ranges::any_of(survivors.directories, is_store))
+    return {};
+  return failure("the first recovery left this cluster's stores in {}: move that folder back to {}",
+                 served.stores().string(), lost.stores().string());
+}
+
 // Makes the whole new cluster aside, and then marks it.
 Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, const ClusterPlan& asked,
                    const std::optional<fs::path>& images, const ClusterDirectory& directory) {
@@ -130,6 +179,7 @@ Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, con
   KEELHOLD_TRY(cluster);
   // What it saved after its disks were copied would be lost, and it could pay out beside the new one.
   KEELHOLD_TRY(check_silent(*cluster, lost));
+  KEELHOLD_TRY(check_has_its_stores(*cluster, lost, survivors));
   const auto plan = adapt(asked, *cluster, lost);
   KEELHOLD_TRY(plan);
   const ClusterDirectory next(directory.next_cluster());
@@ -147,18 +197,14 @@ Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, con
   if (survivors.keep_stores && directory.root() == lost.root()) fs::remove(next.stores());
   if (directory.root() == lost.root()) {
     for (const fs::path& file : fs::directory_iterator(next.recovered())) {
-      if (file != end_of_stores_file(next) && file != stores_ahead_file(next) &&
+      if (file != end_of_stores_file(next) && file != stores_ahead_file(next) && file != protections_file(next) &&
           file.filename() != stores_kept_mark)
         fs::remove(file);
     }
     KEELHOLD_TRY(note_survivors(*cluster, lost, survivors, next));
   }
-  if (directory.root() != lost.root() && !plan->keys) {
-    // A recovery in place leaves them beside the folder that it makes.
-    const fs::path root = fs::canonical(lost.root());
-    const ClusterDirectory served(root.filename() == kept_name(cluster->id()) ? root.parent_path() : root);
-    KEELHOLD_TRY(copy_gateways_notes(served, directory));
-  }
+  if (directory.root() != lost.root() && !plan->keys)
+    KEELHOLD_TRY(copy_gateways_notes(served_from(*cluster, lost), directory));
   // It may have been started while its journal was executed again.
   KEELHOLD_TRY(check_silent(*cluster, lost));
   return successor.commit(replacement);
@@ -207,7 +253,7 @@ Expected<> check_is_repeat(const ClusterDirectory& lost, const Survivors& surviv
 
 bool Examination::is_stated_in(const Motion& motion) const {
   const auto* founding = std::get_if<Founding>(&motion.matter);
-  return founding != nullptr && motion.genesis.descent == descent &&
+  return founding != nullptr && motion.genesis.descent == descent && motion.recovery_terms() == terms &&
          founding->settings.left_out == left_out_digest();
 }
 
@@ -222,6 +268,12 @@ std::vector<StoreAhead> stores_ahead(const ClusterDirectory& recovered) {
       .value_or(std::vector<StoreAhead>());
 }
 
+std::optional<Protections> protections(const ClusterDirectory& recovered) {
+  constexpr std::size_t max_bytes = 32 * mib;  // with every gateway narrowed, and every member limited
+  const auto found = load_file(protections_file(recovered), max_bytes).and_then(decode<Protections>);
+  return found ? std::optional(*found) : std::nullopt;
+}
+
 Survivors at_date_of(const Motion& motion, Survivors survivors) {
   if (const auto& descent = motion.genesis.descent) survivors.date = descent->renumbering.date;
   return survivors;
@@ -234,7 +286,7 @@ Expected<Examination> examine(const ClusterDirectory& lost, const Survivors& sur
   return salvage(*cluster, lost, survivors, discard).map([](Salvaged salvaged) {
     salvaged.descent.ledger = digest_of(manifest_of(Height{}, salvaged.ledger.snapshot()));
     return Examination{salvaged.descent, to_csv(salvaged.left_out), salvaged.end_of_stores,
-                       salvaged.stores_ahead, salvaged.ledger.state().delegation()};
+                       salvaged.stores_ahead, salvaged.terms, protections_in(salvaged.ledger.state())};
   });
 }
 

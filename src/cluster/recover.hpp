@@ -13,7 +13,8 @@ struct Examination {
   std::string left_out;  // as a recovery would write it to ClusterDirectory::left_out()
   std::optional<EndOfStores> end_of_stores;
   std::vector<StoreAhead> stores_ahead;
-  Delegation delegation;  // in force in the recovered ledger
+  RecoveryTerms terms;
+  Protections protections;
 
   Digest left_out_digest() const { return sha256({bytes_of(left_out)}); }
   // Whether the motion founds a cluster on exactly these findings.
@@ -24,6 +25,9 @@ struct Examination {
 std::optional<EndOfStores> end_of_stores(const ClusterDirectory& recovered);
 // Those that its recovery passed over.
 std::vector<StoreAhead> stores_ahead(const ClusterDirectory& recovered);
+
+// Nothing if an earlier release made that recovery.
+std::optional<Protections> protections(const ClusterDirectory& recovered);
 
 // The same survivors, to be recovered at the date that the motion has chosen.
 Survivors at_date_of(const Motion& motion, Survivors survivors);

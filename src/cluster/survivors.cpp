@@ -5,6 +5,7 @@
 #include "cluster/data_folders.hpp"
 #include "cluster/plan.hpp"
 #include "cluster/provision.hpp"
+#include "cluster/restated.hpp"
 #include "disaster/later_clusters.hpp"
 #include "disaster/passed_over.hpp"
 #include "host/open_store.hpp"
@@ -326,26 +327,18 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   // A recovery leaves a directory that can be copied before it starts. Otherwise, up to f count as old disks.
   const std::size_t most_blank_logs = cluster.genesis().descent ? 0 : cluster.f();
   const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
-  const auto noted = load_delegation(lost);
-  KEELHOLD_TRY(noted);
-  if (const Delegation& given = survivors.delegation.delegation;
-      given.number > 0 && given.number == noted->delegation.number && given != noted->delegation) {
-    return failure("--delegation: {} has another delegation {}, which was in force: leave the flag out",
-                   lost.delegation().string(), given.number);
-  }
-  const auto& [latest, signatures] =
-      noted->delegation.number > survivors.delegation.delegation.number ? *noted : survivors.delegation;
-  const bool is_signed = is_authentic(cluster, DelegationRequest{latest, signatures});
+  const auto restated = load_restated(cluster, lost, survivors.delegation);
+  KEELHOLD_TRY(restated);
   auto salvaged = salvage(cluster,
                           {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks,
                            most_blank_logs, survivors.keep_stores, survivors.date,
-                           survivors.accept_lost_history, is_signed ? latest : Delegation{}},
+                           survivors.accept_lost_history, restated->delegation, restated->version},
                           sink);
-  // One that an earlier recovery noted has no signatures, and is in the journal with which this cluster
-  // began.
-  if (!salvaged || salvaged->ledger.state().delegation().number >= latest.number) return salvaged;
-  return failure("{} is not signed for this cluster, and the disks lack it: give its motion as --delegation",
-                 lost.delegation().string());
+  if (!salvaged || salvaged->terms.delegation.number >= restated->noted) return salvaged;
+  return failure(
+      "{} is not signed for this cluster, and the disks lack it: put the cluster's founding.motion beside it, or "
+      "give its motion as --delegation",
+      lost.delegation().string());
 }
 
 Expected<> note_survivors(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,

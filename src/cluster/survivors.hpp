@@ -26,8 +26,8 @@ struct Survivors {
   bool keep_stores = false;  // these three are as in SalvageOrders
   Time date;
   bool accept_lost_history = false;
-  // A signed one that may be later than the lost directory's. The later of the two is restated.
-  SignedDelegation delegation;
+  // One that the root has signed, and that may be later than the lost directory's. The latest is restated.
+  Delegation delegation;
 };
 
 // The disks and stores whose names say whose they are.

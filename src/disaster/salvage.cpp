@@ -19,10 +19,14 @@ namespace {
 // any that was counted up from 1.
 constexpr Time undated_recovery{1'000'000'000s};
 
-Expected<> check_runnable(const Ledger& ledger) {
-  if (ledger.state().counters().version <= newest_ledger_version) return {};
+Expected<> check_runnable(LedgerVersion version) {
+  if (version <= newest_ledger_version) return {};
   return failure("the operators have raised the ledger to version {}: recover with a release that can run it",
-                 ledger.state().counters().version);
+                 version);
+}
+
+Expected<> check_runnable(const Ledger& ledger) {
+  return check_runnable(ledger.state().counters().version);
 }
 
 // The lost cluster's own leap may be lost too. If this clock is behind that one, as behind the ledger's own
@@ -209,13 +213,14 @@ class Salvager {
     auto ledger = std::move(reenactment_).finish();
     KEELHOLD_TRY(ledger);
     KEELHOLD_TRY(check_runnable(*ledger));
-    const bool are_logs_old = ledger->state().delegation().number < orders_.restated.number;
+    const bool are_logs_old = ledger->state().delegation().number < orders_.restated.number ||
+                              ledger->state().counters().version < orders_.restated_version;
     // A block without entries moves the time too, and no entry may be dated before a time that a block has
-    // shown.
-    if (trail_.state && trail_.state->ledger().era() == ledger->era())
+    // shown. But the blocks of a closed ledger have held its expiries back.
+    if (trail_.state && trail_.state->ledger().era() == ledger->era() && !trail_.state->ledger().is_closed())
       time = std::max(time, trail_.state->chain().header.time);
     const EndOfStores end{ledger->state().next_position(), time};
-    LeftOut left_out = std::move(stragglers_).finish(*ledger, time, orders_.restated);
+    LeftOut left_out = std::move(stragglers_).finish(*ledger, time, orders_.restated, orders_.restated_version);
     if (const Delegation& in_force = ledger->state().delegation();
         in_force.number == orders_.restated.number && in_force != orders_.restated) {
       return failure(
@@ -232,19 +237,18 @@ class Salvager {
                     .trusted = was_disputed || used_trust_ ? orders_.trusted : std::nullopt,
                     .accepted = {accepted.begin(), accepted.end()},
                     .flaws = flaws_of(cluster_, remains_, trail_, are_logs_old)};
-    // Callers may have been told numbers that the journal lacks.
     const bool is_complete =
         !descent.trusted && witnessed_logs(descent.survivors, descent.flaws).size() >= cluster_.quorum();
-    if (!is_complete && time == Time{}) descent.time = undated_recovery;
-    Renumbering renumbering{.journal_root = ledger->journal().root(),
-                            .ledger = digest_of(manifest_of(Height{}, ledger->snapshot()))};
-    if (!is_complete) {
-      renumbering.date = leap_date(cluster_, orders_.date);
-      ledger->clearing().skip_lost_numbers(descent.time, renumbering.date);
-      ledger->append_written();
-    }
-    renumbering.positions = ledger->state().positions();
-    if (!renumbering.is_empty()) descent.renumbering = std::move(renumbering);
+    if (time == Time{}) descent.time = undated_recovery;
+    // Callers may have been told numbers that the journal lacks, even if it is complete by the logs: disks that
+    // fell back together are just like those of a cluster that stopped then.
+    descent.renumbering = {.date = leap_date(cluster_, orders_.date),
+                           .journal_root = ledger->journal().root(),
+                           .ledger = digest_of(manifest_of(Height{}, ledger->snapshot()))};
+    ledger->clearing().skip_lost_numbers(descent.time, descent.renumbering.date);
+    ledger->append_written();
+    ledger->set_closed(true);
+    descent.renumbering.positions = ledger->state().positions();
     descent.journal_size = ledger->journal().size();
     descent.journal_root = ledger->journal().root();
     KEELHOLD_TRY(hand_on_segments(ledger->journal()));
@@ -252,7 +256,9 @@ class Salvager {
     for (const auto& [seat, entries] : stores_ahead_) {
       if (!is_complete) ahead.push_back({seat, entries});
     }
-    return Salvaged{std::move(*ledger), descent, std::move(left_out), end, std::move(ahead)};
+    RecoveryTerms terms{static_cast<u8>(cluster_.f()), ledger->state().counters().version,
+                        ledger->state().delegation(), std::move(holes_)};
+    return Salvaged{std::move(*ledger), descent, std::move(left_out), end, std::move(ahead), std::move(terms)};
   }
 
  private:
@@ -314,6 +320,8 @@ class Salvager {
       auto entries = root ? history_.entries_with({{0, number}, *root}) : std::nullopt;
       if (!entries) {
         KEELHOLD_TRY(history_.check_all_was_read());
+        if (holes_.empty() || holes_.back().last + 1 < number) holes_.push_back({number});
+        holes_.back().last = number;
         continue;
       }
       for (const ByteView entry : split_entries(*entries)) stragglers_.drop_recorded(entry);
@@ -428,6 +436,7 @@ class Salvager {
   JournalPrefix proved_;
   bool used_trust_ = false;
   std::map<Seat, u64> stores_ahead_;
+  std::vector<Hole> holes_;
   Stragglers stragglers_;
   Reenactment reenactment_;
 };
@@ -485,6 +494,7 @@ std::set<Seat> blank_logs(const Remains& remains) {
 }
 
 Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, const SegmentSink& sink) {
+  KEELHOLD_TRY(check_runnable(orders.restated_version));
   auto remains = read_remains(cluster, orders.disks);
   KEELHOLD_TRY(remains);
   // Taken for damage, such files would be given up with all that they hold.

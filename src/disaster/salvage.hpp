@@ -10,6 +10,7 @@
 // The same disks and date always give the same ledger, so each operator can check the result alone.
 
 #include "disaster/end_of_stores.hpp"
+#include "disaster/in_force.hpp"
 #include "disaster/remains.hpp"
 #include "disaster/stragglers.hpp"
 #include "disaster/trail.hpp"
@@ -40,17 +41,20 @@ struct SalvageOrders {
   // The latest that the root has signed. It comes into force whatever the disks show, or a recovery that has
   // lost a dismissal would bring the dismissed keys back.
   Delegation restated;
+  // The highest that is known to have been in force. Likewise, but the disks may show a higher one.
+  LedgerVersion restated_version = 0;
 };
 
 // The seats that have a log, and no block in it.
 std::set<Seat> blank_logs(const Remains& remains);
 
 struct Salvaged {
-  Ledger ledger;
+  Ledger ledger;    // closed
   Descent descent;  // all but the ledger's digest
   LeftOut left_out;
   std::optional<EndOfStores> end_of_stores;
   std::vector<StoreAhead> stores_ahead;  // none if the logs prove the ledger complete
+  RecoveryTerms terms;
 };
 
 // Hands `sink` every sealed segment, in order. Rather than guess, it fails, and says what the operators must

@@ -65,7 +65,7 @@ void Stragglers::drop_recorded(ByteView entry) {
 
 // A revocation or a suspension pays nobody, and without it a stolen key could spend. Any other order may have
 // been withdrawn in a lost block, and given again under a later serial.
-LeftOut Stragglers::finish(Ledger& ledger, Time time, const Delegation& restated) && {
+LeftOut Stragglers::finish(Ledger& ledger, Time time, const Delegation& restated, LedgerVersion version) && {
   const auto next_serial = [&] { return ledger.state().counters().next_serial; };
   std::vector<Delegation> known{{}, ledger.state().delegation(), restated};
   for (const auto& [name, delegation] : delegations_) known.push_back(delegation);
@@ -78,11 +78,13 @@ LeftOut Stragglers::finish(Ledger& ledger, Time time, const Delegation& restated
   std::erase_if(known,
                 [&](const Delegation& one) { return one.number <= ledger.state().delegation().number; });
   LeftOut left_out{.calls = calls(ledger)};
-  if (orders_.empty() && stops_.empty() && known.empty()) return left_out;
+  const auto present_version = [&] { return ledger.state().counters().version; };
+  // No delegation came into force under an earlier one.
+  if (!known.empty()) version = std::max<LedgerVersion>(version, 3);
+  if (orders_.empty() && stops_.empty() && known.empty() && version <= present_version()) return left_out;
   ledger.clearing().begin_block(time, time, {});
-  // The order that raised the version may be lost too.
-  if (!known.empty() && ledger.state().counters().version < 3)
-    ledger.clearing().execute(numbered_command(next_serial(), RaiseVersion{3}));
+  for (LedgerVersion next = present_version() + 1; next <= version; ++next)
+    ledger.clearing().execute(numbered_command(next_serial(), RaiseVersion{next}));
   for (const Delegation& delegation : known) ledger.clearing().execute(delegation);
   for (const auto& [name, given] : orders_) {
     const auto& [order, under] = given;

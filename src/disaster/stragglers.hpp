@@ -20,8 +20,8 @@ class Stragglers {
   void drop_recorded(ByteView entry);
 
   // Executes what only shuts somebody out, in a block of its own at `time`, and lists the rest. First come
-  // `restated` and any later delegation, unless the ledger has them.
-  LeftOut finish(Ledger& ledger, Time time, const Delegation& restated = {}) &&;
+  // `version`, `restated` and any later delegation, unless the ledger has them.
+  LeftOut finish(Ledger& ledger, Time time, const Delegation& restated = {}, LedgerVersion version = 0) &&;
 
  private:
   struct Signed {

@@ -17,6 +17,6 @@ struct EntryCounts {
 // Of the entries from `first` on. Those that have left the tail are in `sealed`.
 EntryCounts count_entries(const Journal& journal, std::span<const SealedSegment> sealed, Position first);
 
-LedgerReport report_of(const LedgerState& state, const EntryCounts& counts);
+LedgerReport report_of(const Ledger& ledger, const EntryCounts& counts);
 
 }  // namespace keelhold

@@ -119,6 +119,8 @@ class StateMachine {
   void execute(const Decoded& decoded, const Digest& digest, Execution& execution);
   // Into `result_`.
   void execute(const Decoded& decoded, const Digest& digest);
+  // Into `result_`, unless a closed ledger executes the request as an open one does.
+  bool answer_while_closed(const Decoded& decoded);
   Disposition hand_over(const HandoverOrder& order);
   bool ends_stand_in(const Block& block) const;
   void begin_epoch(const Block& last);
@@ -130,6 +132,9 @@ class StateMachine {
   Chain chain_;
   Ledger ledger_;
   Time block_time_;  // while a block executes: what the seats' clocks agreed on for it
+  // The ledger was closed when this block began. The block's entries may be dated in the past, so an opening
+  // counts from the next.
+  bool is_block_closed_ = false;
   std::vector<Decoded> decoded_ = std::vector<Decoded>(WantedRows::operations_at_once);
   WantedRows wanted_;
   UnhashedResults unhashed_;

@@ -1,6 +1,14 @@
 #include "ledger/ledger.hpp"
 
 namespace keelhold {
+namespace {
+
+// The last page of a closed ledger. An earlier release refuses it, and so cannot run that ledger as if open.
+Bytes closed_page() {
+  return encode(std::string("keelhold/closed"));
+}
+
+}  // namespace
 
 Ledger Ledger::open(const Cluster& cluster, std::span<const PublicKey> gateway_keys) {
   auto ledger = after(cluster, opening_state(cluster.genesis().opening, gateway_keys),
@@ -21,8 +29,11 @@ Expected<Ledger> Ledger::restore(const Cluster& cluster, UnreadPages pages, cons
   auto journal =
       Journal::restore(cluster.segment_entries(), clearing->state().counters().journal_size, pages);
   KEELHOLD_TRY(journal);
-  if (!pages.empty()) return failure("the snapshot has too many pages");
-  return Ledger(std::move(*clearing), std::move(*journal));
+  const bool is_closed = pages.size() == 1 && *pages.front() == closed_page();
+  if (!pages.empty() && !is_closed) return failure("the snapshot has too many pages");
+  Ledger ledger(std::move(*clearing), std::move(*journal));
+  ledger.set_closed(is_closed);
+  return ledger;
 }
 
 Ledger::Ledger(ClearingLedger clearing, Journal journal)
@@ -41,6 +52,7 @@ Snapshot Ledger::snapshot() {
   Snapshot pages;
   clearing_.share_into(pages);
   journal_.share_into(pages);
+  if (is_closed_) pages.push_back(std::make_shared<const Bytes>(closed_page()));
   return pages;
 }
 

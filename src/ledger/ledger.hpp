@@ -28,6 +28,10 @@ class Ledger {
   // About how long a snapshot is, without the journal's tail. It follows from the numbers of rows alone.
   u64 state_bytes() const { return clearing_.state_bytes(); }
 
+  // See execution/closed_ledger.hpp. It is part of the snapshot, whose digest a recovery's genesis file has.
+  bool is_closed() const { return is_closed_; }
+  void set_closed(bool is_closed) { is_closed_ = is_closed; }
+
   const LedgerState& state() const { return clearing_.state(); }
   u64 era() const { return state().counters().era; }
   u64 gateway_count() const { return state().books().size(); }
@@ -43,6 +47,7 @@ class Ledger {
  private:
   ClearingLedger clearing_;
   Journal journal_;
+  bool is_closed_ = false;
   Bytes spare_;  // takes turns with the memory in which `clearing_` writes entries
 };
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/codec.hpp"
 #include "protocol/clearing.hpp"
 
 namespace keelhold {
@@ -18,6 +19,7 @@ struct LedgerReport {
   // Since this process took up its state.
   std::vector<u64> entries;  // that were not declined, by EntryType
   u64 declines = 0;
+  Since<6, bool> is_closed;  // since its recovery
 };
 
 }  // namespace keelhold

@@ -33,6 +33,9 @@ inline constexpr AlarmKind alarm_kinds[] = {
     {"warden_key_shared", AlarmSeverity::ticket, "Two seats' wardens have one key"},
     {"warden_lists_differ", AlarmSeverity::ticket, "Two motions that replace wardens do not know of each other"},
 
+    // The ledger
+    {"ledger_closed", AlarmSeverity::page_if_many, "A recovered ledger waits for the root to open it"},
+
     // Clocks
     {"clock_wrong", AlarmSeverity::page, "A machine's clock is far from the wardens'"},
     {"clock_unconfirmed", AlarmSeverity::page, "Too few wardens agree with this one's clock"},

@@ -190,7 +190,8 @@ def test_an_audit_resumes_over_a_recovery_only_if_that_lost_nothing(cluster):
     cluster.down()
     backup = shutil.copytree(cluster.dir / "hosts", cluster.home / "backup")
     cluster.up()
-    cluster.transfer(0, 1, 6)
+    for _ in range(cluster.shape.gateways + 2):  # one more than the recovery adds
+        cluster.transfer(0, 1, 6)
     cluster.run("audit", "--state", late)
     saved = late.read_bytes()
     cluster.down()

@@ -66,7 +66,11 @@ def test_a_cluster_with_an_accepted_hole_is_recovered(new_cluster, survivors):
     if flags:
         lose_every_replica(cluster)
     assert "--accept-lost-history" in cluster.run("recover", *flags, check=False).stderr
-    assert ("Complete" in cluster.run("recover", *flags, "--accept-lost-history").stdout) != bool(flags)
+    report = cluster.run("recover", *flags, "--accept-lost-history").stdout
+    assert ("Complete" in report) != bool(flags)
+    for words in report, keelhold("admin", "show", cluster.dir / "founding.motion").stdout:
+        assert "HOLE: segments 2 to 2 of its history are lost, with the positions 128 to 191" in words
+        assert "every saved transfer is here" not in words
     cluster.up()
     assert balances() == before
     accept()

@@ -242,6 +242,9 @@ def test_many_machines_are_recovered_by_operators_who_sign_apart(scratch, reques
     assert recover(fresh, *survivors, flags=accept)["signatures_missing"] == 2
     assert "recovered from" in "".join(admin("show", scratch / "second" / "founding.motion", "--dir", scratch / "first")["text"])
     found(scratch / "second", fresh)
+    cluster.open_ledger("--propose", opening := scratch / "opening.motion")
+    people.sign(opening)
+    admin("submit", opening, "--dir", cluster.dir)
     check_retries(cluster, sent)
     cluster.verify()
 

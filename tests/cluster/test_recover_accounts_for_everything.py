@@ -5,7 +5,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from harness import Cluster, keelhold, stores
+from harness import Cluster, stores
 from harness.changeover import kill_at_move
 from harness.disks import empty
 from harness.findings import kept_entries
@@ -58,9 +58,10 @@ def test_no_mount_or_link_is_carried_off(mounts, stopped, request):
     new = Cluster(stopped.home / "new", doors=0)
     request.addfinalizer(new.destroy)
     with mounted(stopped.dir / "stores/seat1"):
-        stopped.run("recover", "--into", new.dir, "--plan", stopped.dir / "cluster.toml")
-    keelhold("up", "--dir", new.dir, "--detach")
-    assert new.transfer(2, 3, 1)["position"] == 1
+        found = stopped.json("recover", "--into", new.dir, "--plan", stopped.dir / "cluster.toml")
+    new.up()
+    assert kept_entries(found) == 1 and new.transfer(2, 3, 1)["outcome"] == "ok"
+    assert new.json("audit")["entries"] == found["entries"] + 1
     new.down()
 
     for name in "stores/seat1", "stores", "hosts/seat3-replica0", "wardens":

@@ -16,5 +16,5 @@ def test_a_transfer_that_never_told_its_verdict_is_not_paid_again(new_cluster, s
         assert subprocess.run([KEELHOLD, *transfer, "--dir", old.dir], stdout=full, check=False).returncode == 1
     old.down()
     old.run("recover", "--into", new.dir, "--plan", old.dir / "cluster.toml")
-    new.run("up", "--detach")
+    new.up()
     assert new.json(*transfer, check=False)["earlier"]["outcome"] == "ok"

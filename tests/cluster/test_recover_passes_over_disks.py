@@ -70,7 +70,7 @@ def test_a_recovery_into_another_directory_on_one_machine_serves(new_cluster, sc
     request.addfinalizer(new.destroy)
     keelhold("recover", "--dir", kept, "--into", new.dir, "--plan", cluster.dir / "cluster.toml")
     assert len(list(new.dir.glob("hosts/*-replica*/disks/*/log-*"))) == 4
-    keelhold("up", "--dir", new.dir, "--detach")
+    new.up()
     assert new.transfer(2, 3, 1)["position"] > saved["position"]
 
 

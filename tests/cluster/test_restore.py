@@ -54,6 +54,7 @@ def lose_every_replica_under_load(cluster):
 def assert_restored(cluster, journal, end):
     kept = [row for row in journal if int(row.split(",")[0]) < end]
     assert len(kept) > 1000 and exported(cluster)[:len(kept)] == kept
+    cluster.open_ledger()
     assert cluster.transfer(0, 1, 1)["outcome"] == "ok"
     stores.wait_until_history_is_complete(cluster)
 

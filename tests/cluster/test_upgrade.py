@@ -147,7 +147,7 @@ def test_an_upgraded_cluster_is_operated_as_any(network, old_cluster):
     pay_and_audit(old)
     entries = cluster.json("audit")["entries"]
     cluster.down()
-    assert cluster.json("recover")["entries"] == entries
+    assert cluster.json("recover")["proved_entries"] == entries
     cluster.up()
     pay_and_audit(old)
 

@@ -89,7 +89,7 @@ TEST_F(Dismissals, ThatNoDiskShowsProveTheDisksOld) {
   };
   const Descent current = findings_with(delegation(1));
   EXPECT_THAT(describe(current, stage().cluster()), Contains(HasSubstr("Complete")));
-  EXPECT_TRUE(current.renumbering.is_empty());
+  EXPECT_FALSE(current.renumbering.is_empty()) << "old disks can pass for Complete";
   const Descent old = findings_with(delegation(2));
   EXPECT_THAT(describe(old, stage().cluster()), Not(Contains(HasSubstr("every saved transfer"))));
   EXPECT_THAT(describe(old, stage().cluster()), Contains(HasSubstr("delegation that the disks lacked")));

@@ -56,14 +56,19 @@ class Cluster:
     def json(self, command, *arguments, **options):
         return from_json(self.run(command, *arguments, "--json", **options).stdout)
 
-    def up(self, *more_flags):
-        """Creates the cluster, or starts it again."""
+    def up(self, *more_flags, opens=True):
+        """Creates the cluster, or starts it again. If it was recovered, this opens its ledger too."""
         flags = [] if self.dir.exists() and any(self.dir.iterdir()) else _as_arguments(self._flags)
         if flags and self.spares and "images" not in self._flags:
             flags += ["--images", self.images]
         run(self.program, ["up", "--dir", self.dir, "--detach", *flags, *more_flags], check=True)
         if flags and self._raise_to:
             self.raise_version(self._raise_to, self.program)
+        if opens and (self.dir / "recovered" / "protections").exists():
+            self.open_ledger()
+
+    def open_ledger(self, *flags):
+        keelhold("admin", "open-ledger", "--dir", self.dir, "--timeout", PATIENCE_S, *flags)
 
     def raise_version(self, version=NEWEST_VERSION, program=KEELHOLD):
         """By one at a time. The command refuses while any process does not answer, and is safe to repeat."""

@@ -172,6 +172,28 @@ TEST_F(Foundings, OfARecoveryCannotChangeTheNumberOfSeats) {
   EXPECT_FALSE(check_concerns(founding(next), lost, "/nonexistent"));
 }
 
+// Five logs of 13 vouch for every saved transfer if f is 4, and for nothing if it was 2.
+TEST_F(Foundings, OfARecoveryStateTheFindingsByTheLostClustersF) {
+  const Cluster with_spares = fakes::TestCluster({.seats = 13, .faults = 2}).cluster();
+  Genesis next = with_spares.genesis();
+  next.faults = {};
+  next.descent = Descent{.origin = with_spares.id(), .parent = with_spares.id(), .survivors = {0, 1, 2, 3, 4}};
+  const auto stating = [&](u8 faults) { return Motion{next, Founding{{.recovery = {RecoveryTerms{faults}}}}}; };
+  EXPECT_THAT(words_of(stating(2)),
+              testing::AllOf(HasSubstr("on which 3 seats agree"), Not(HasSubstr("every saved transfer"))));
+  EXPECT_TRUE(check_concerns(stating(2), with_spares, "/nonexistent"));
+  EXPECT_FALSE(check_concerns(stating(4), with_spares, "/nonexistent"));
+  EXPECT_FALSE(check_concerns(founding(next), with_spares, "/nonexistent"));
+}
+
+TEST_F(Foundings, OfARecoveryShowEveryByteOfItsTerms) {
+  const RecoveryTerms terms{1, 3, fakes::delegation(2), {{1, 1}, {4, 6}}};
+  const Motion motion{recovery(), Founding{{.recovery = {terms}}}};
+  EXPECT_THAT(words_of(motion), testing::AllOf(HasSubstr("segments 4 to 6"), HasSubstr("positions 64 to 111"),
+                                               Not(HasSubstr("every saved transfer is here"))));
+  change_each_byte(motion, [](const Motion& changed) { return words_of(changed); });
+}
+
 TEST_F(Foundings, OfASecondRecoveryDoNotVouchForTheFirst) {
   Genesis next = recovery();
   EXPECT_THAT(words_of(founding(next)), Not(HasSubstr("itself recovered")));
@@ -183,7 +205,7 @@ TEST_F(Foundings, OfASecondRecoveryDoNotVouchForTheFirst) {
 TEST_F(Foundings, OfARecoveryNameTheListOfWhatIsLeftOut) {
   const Examination own{*recovery().descent, "transfer,1,6,1,3,100,00\n"};
   const auto naming = [&](const std::string& list) {
-    return Motion{recovery(), Founding{{.left_out = sha256({bytes_of(list)})}}};
+    return Motion{recovery(), Founding{{.recovery = {own.terms}, .left_out = sha256({bytes_of(list)})}}};
   };
   EXPECT_TRUE(own.is_stated_in(naming(own.left_out)));
   EXPECT_THAT(words_of(naming(own.left_out)), HasSubstr(to_hex(own.left_out_digest())));

@@ -23,7 +23,8 @@ inline void write_compilation(const std::filesystem::path& folder, u8 group, Byt
 
 // A compilation for each group: <name>0, <name>1 and so on. The default will do where nothing is linked.
 inline void write_images(const std::filesystem::path& source, const std::string& name,
-                         ByteView object = bytes_of("keelhold_seat_group_0"), u8 groups = 4) {
+                         ByteView object = bytes_of("keelhold_seat_group_0 keelhold_runs_ledger_999_"),
+                         u8 groups = 4) {
   for (u8 group = 0; group < groups; ++group)
     write_compilation(source / fmt::format("{}{}", name, group), group, {object.begin(), object.end()});
 }
