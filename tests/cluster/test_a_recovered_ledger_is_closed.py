@@ -12,8 +12,8 @@ from harness.machines import Machines, admin, join, make_key
 from harness.stores import store_of
 
 
-def store_a_segment(cluster):
-    while cluster.transfer(0, 1, 1)["position"] < 16:
+def store_a_segment(cluster, size=16):
+    while cluster.transfer(0, 1, 1)["position"] < size:
         pass
     wait_until("the store has a segment", lambda: any(store_of(cluster, 0).glob("segment/*/*/*/*")))
 
@@ -135,8 +135,8 @@ def test_a_root_key_is_not_replaced_while_it_is_an_officer(cluster, scratch, req
 
 
 def test_a_second_choice_of_flags_keeps_the_history_that_the_first_kept(new_cluster, scratch):
-    cluster = new_cluster(segment_bits=4)
-    store_a_segment(cluster)
+    cluster = new_cluster(segment_bits=5)  # so that the first recovery's own entries seal no segment
+    store_a_segment(cluster, 32)
     cluster.down()
     kept = Path(cluster.json("recover", "--accept-lost-history")["kept"])
     again = ["recover", "--dir", kept, "--into", new := scratch / "new", "--plan", cluster.dir / "cluster.toml", "--accept-lost-history"]
