@@ -71,7 +71,7 @@ class Office:
         """For a recovered cluster. With a serial and an old note of who is in force, proposing asks nobody."""
         shutil.copy(self.dir / "genesis", self.thief / "genesis")
         (self.thief / "address-list").unlink(missing_ok=True)
-        admin("add-member", "--institution", 66, "--serial", 3, "--dir", self.thief, "--propose", motion := self.thief / "again")
+        admin("add-member", "--institution", 66, "--serial", 2, "--dir", self.thief, "--propose", motion := self.thief / "again")
         admin("sign", motion, "--key", self.key["ann"], "--key", self.key["bob"])
         self.stolen = [motion]
 

@@ -103,7 +103,7 @@ def test_a_directory_from_before_the_first_start_does_not_hide_what_only_a_store
     if place == "into":
         flags += ["--into", scratch / "new", "--plan", early / "cluster.toml"]
     said = json.loads(keelhold("recover", "--dir", early, "--json", "--trust-seat", 0, *flags, check=False).stdout)
-    assert kept_entries(said) > kept_entries(first) and "NOT known" in "".join(said["text"]), said
+    assert kept_entries(said) > first["entries"] and "NOT known" in "".join(said["text"]), said
 
 
 def test_a_store_that_lacks_the_unsealed_end_does_not_bear_out_an_earlier_recovery(new_cluster, scratch):
@@ -155,11 +155,11 @@ def test_only_the_first_runs_survivors_get_its_findings_again(new_cluster, scrat
         said = examine("--trust-seat", 0, *others)
         assert "error" in said or "NOT known" in "".join(said["text"]), (others, said)
     assert "another cluster's logs" in examine("--trust-seat", 0, *mounted[:2])["error"]
-    assert kept_entries(examine(*mount())) > saved["position"]
+    assert kept_entries(examine(*mount())) > first["entries"]
     for seat in range(4):
         shutil.copytree(scratch / "mnt" / str(seat), early / "hosts" / f"rescued-{seat}")
     rescued = [word for seat in range(4) for word in ("--survivor", f"{seat}={early}/hosts/rescued-{seat}")]
-    assert kept_entries(examine(*rescued)) > saved["position"]
+    assert kept_entries(examine(*rescued)) > first["entries"]
     assert "its name does not say whose" in examine("--trust-seat", 0)["error"]
     for seat in range(4):
         shutil.rmtree(early / "hosts" / f"rescued-{seat}")
@@ -187,10 +187,10 @@ def test_an_early_backups_unused_disks_prove_nothing_whatever_is_put_beside_them
     cluster = new_cluster(doors=0)
     cluster.transfer(0, 1, 5)
     cluster.down()
-    cluster.run("recover")
+    first = cluster.json("recover")
     early = shutil.copytree(cluster.dir, scratch / "early", ignore=shutil.ignore_patterns("lost-*"))
     cluster.up()
-    saved = cluster.transfer(0, 1, 900)
+    assert cluster.transfer(0, 1, 900)["outcome"] == "ok"
     cluster.down()
 
     def examine(*flags):
@@ -201,7 +201,7 @@ def test_an_early_backups_unused_disks_prove_nothing_whatever_is_put_beside_them
         rescued = early / "hosts" / f"seat{seat}-rescued-replica" / "disks"
         shutil.copytree(cluster.dir / "hosts" / f"seat{seat}-replica0" / "disks", rescued)
         named += ["--survivor", f"{seat}={rescued}"]
-    assert kept_entries(examine(*named)) > saved["position"]
+    assert kept_entries(examine(*named)) > first["entries"]
     assert "its name does not say whose" in examine()["error"], "W87"
     for rescued in early.glob("hosts/*-rescued-*"):
         shutil.rmtree(rescued)
