@@ -17,7 +17,8 @@ def admin(cluster, action, *arguments, check=True):
     return machines.admin(action, "--dir", cluster.dir, *arguments, check=check)
 
 
-def test_a_new_institution_is_opened_funded_admitted_and_revoked(cluster):
+def test_a_new_institution_is_opened_funded_admitted_and_revoked(new_cluster):
+    cluster = new_cluster(version=2)  # where an audit reads balances with the members' keys
     shape = cluster.shape
     institution, gateway = shape.institutions, shape.gateways
     admin(cluster, "add-member", "--institution", institution)

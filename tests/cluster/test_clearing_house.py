@@ -157,7 +157,8 @@ def test_each_command_has_the_outcomes_that_the_guide_lists(new_cluster):
     assert house.cluster.json("audit")["money"] == 300 * 1000 + 2 - 1000
 
 
-def test_a_settlement_names_whom_it_puts_over_a_cap_and_version_3_puts_nobody_there(cluster):
+def test_a_settlement_names_whom_it_puts_over_a_cap_and_version_3_puts_nobody_there(new_cluster):
+    cluster = new_cluster(version=2)
     house = House(cluster)
 
     def spend_a_closed_credit(window):
@@ -171,7 +172,7 @@ def test_a_settlement_names_whom_it_puts_over_a_cap_and_version_3_puts_nobody_th
     over = [{"institution": 1, "debt": "400", "net_debit_cap": "100"}]
     assert settle(1, "--propose", house.office / "settle") == over and settle(1) == over
     assert house.clerk("close-window", "--window", 2) == "ok" and settle(2) == []
-    cluster.raise_version()
+    cluster.raise_version(3)
     assert spend_a_closed_credit(3) == "exceeds_net_debit_cap" and settle(3) == []
 
     hold = cluster.json("hold", 0, 2, 5, "--hold-timeout", 3600)["position"]

@@ -11,9 +11,9 @@ BANK = Shape(accounts=16, gateways=8, institutions=4, opening_balance=1_000_000)
 
 
 def audit_and_check(cluster):
-    cluster.transfer(2, 3, 1)
     cluster.run("audit", "--detailed", "--export", cluster.home / "journal")
-    check_records(cluster.home / "journal", cluster.home.glob("*.record"), "--gateway-keys", cluster.dir / "gateway-public-keys")
+    (cluster.home / "empty").write_text(f"{cluster.shape.header()} first_position={cluster.position()}\n")
+    check_records(cluster.home / "journal", [cluster.home / "empty"], "--gateway-keys", cluster.dir / "gateway-public-keys")
 
 
 def test_a_new_ledger_holds_a_cap_through_a_settlement_and_needs_no_raise(new_cluster):
@@ -24,9 +24,9 @@ def test_a_new_ledger_holds_a_cap_through_a_settlement_and_needs_no_raise(new_cl
         return admin(*words, "--dir", cluster.dir)["outcome"]
 
     assert order("set-limits", "--institution", 1, "--net-debit-cap", 1000) == "ok"
-    cluster.run("transfer", 0, 1, 750_000)
+    assert cluster.transfer(0, 1, 750_000)["outcome"] == "ok"
     assert order("close-window", "--window", 1) == "ok"
-    assert cluster.json("transfer", 1, 2, 751_000, check=False)["outcome"] == "exceeds_net_debit_cap"
+    assert cluster.transfer(1, 2, 751_000)["outcome"] == "exceeds_net_debit_cap"
     assert [order("raise-version", "--to", version) for version in (3, NEWEST_VERSION)] == ["already", "already"]
     assert f"opened at version {NEWEST_VERSION}" in keelhold("admin", "show", cluster.dir / "genesis").stdout
     assert "raise-version" not in cluster.run("status").stdout

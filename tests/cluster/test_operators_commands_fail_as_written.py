@@ -48,5 +48,5 @@ def test_asking_again_without_the_reference_is_refused(cluster):
 def test_an_admission_with_rights_is_asked_about_again_with_no_stop(cluster):
     order = ["admit-gateway", "--dir", cluster.dir, "--gateway", cluster.shape.gateways, "--institution", 0,
              "--public-key", make_key(cluster.home / "teller"), "--rights", "read"]
-    assert "ask again by adding --serial 2 --stop none." in keelhold("admin", *order).stdout
-    assert "not done twice" in keelhold("admin", *order, "--serial", 2, "--stop", "none").stdout
+    assert "ask again by adding --serial 1 --stop none." in keelhold("admin", *order).stdout
+    assert "not done twice" in keelhold("admin", *order, "--serial", 1, "--stop", "none").stdout
