@@ -30,7 +30,8 @@ Action open_ledger_command(CLI::App& command) {
   return motion_action(command, draft_opening);
 }
 
-Expected<> submit_opening(const Cluster& cluster, const Motion& motion, const AdminOptions& options, Output& output) {
+Expected<> submit_opening(const Cluster& cluster, const Motion& motion, const AdminOptions& options,
+                          Output& output) {
   const LedgerOpening opening = std::get<LedgerOpening>(motion.matter);
   const auto result = with_desk(cluster, options, [&](OperatorDesk& desk) {
     return desk.stop(StopRequest{opening.command(), motion.signatures});
@@ -39,7 +40,8 @@ Expected<> submit_opening(const Cluster& cluster, const Motion& motion, const Ad
   if (result->disposition == Disposition::undone) {
     note_outcome(result->disposition, result->position, output);
     return failure(
-        "the ledger is still CLOSED: this order is for journal position {}, and other orders have brought it to "
+        "the ledger is still CLOSED: this order is for journal position {}, and other orders have brought it "
+        "to "
         "{}. Check what they did, and propose it again",
         opening.position, result->position);
   }
@@ -66,7 +68,8 @@ Expected<> check_not_held_back(const NumberedAction& action, OperatorDesk& desk)
   const auto closure = read_closure(desk);
   KEELHOLD_TRY(closure);
   if (!closure->is_closed) return {};
-  return failure("the ledger is closed since its recovery: have the root sign `keelhold admin open-ledger` first");
+  return failure(
+      "the ledger is closed since its recovery: have the root sign `keelhold admin open-ledger` first");
 }
 
 }  // namespace keelhold::cli

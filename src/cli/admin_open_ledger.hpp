@@ -8,7 +8,8 @@ namespace keelhold::cli {
 
 Action open_ledger_command(CLI::App& command);
 
-Expected<> submit_opening(const Cluster& cluster, const Motion& motion, const AdminOptions& options, Output& output);
+Expected<> submit_opening(const Cluster& cluster, const Motion& motion, const AdminOptions& options,
+                          Output& output);
 // An order that does nothing but write an entry, which makes every earlier opening void.
 Expected<Matter> withdraw_opening(const Cluster& cluster, const DraftOptions& options);
 

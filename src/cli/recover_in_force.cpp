@@ -36,7 +36,8 @@ void report_protections(const Protections& protections, Output& output) {
     output.say("  Institution {}: net debit cap {}, accounts {}, holds {}, returns {}.", member,
                words_for(limits.net_debit_cap), limits.max_accounts, limits.max_holds, limits.max_returns);
   }
-  output.say("  No {}institution has a cap, or other quotas than the default.", limited.empty() ? "" : "other ");
+  output.say("  No {}institution has a cap, or other quotas than the default.",
+             limited.empty() ? "" : "other ");
   for (const auto& [gateway, key] : narrowed) {
     json["narrowed_keys"].push_back(
         {{"gateway", gateway}, {"rights", format_rights(key.rights)}, {"max_paid", as_json(key.max_paid)}});
@@ -45,8 +46,10 @@ void report_protections(const Protections& protections, Output& output) {
   }
   output.json["in_force"] = std::move(json);
   output.say(
-      "The ledger starts CLOSED, and pays nothing. Repeat every dismissal, stop and limit that is missing here, "
-      "and then have the root sign `keelhold admin open-ledger`: see docs/operator/recovery.md#opening-the-ledger.");
+      "The ledger starts CLOSED, and pays nothing. Repeat every dismissal, stop and limit that is missing "
+      "here, "
+      "and then have the root sign `keelhold admin open-ledger`: see "
+      "docs/operator/recovery.md#opening-the-ledger.");
 }
 
 }  // namespace keelhold::cli

@@ -37,19 +37,23 @@ Expected<> note_version(const ClusterDirectory& directory, const Motion& order) 
   const LedgerVersion version = version_in(order);
   if (version == 0 || noted_version(digest_of(order.genesis), directory).value_or(0) >= version) return {};
   if (const auto stored = store_motion(order, directory.version_motion()); !stored)
-    return failure("the version is raised, but `recover` would not know: {}. Ask again here", stored.error().message);
+    return failure("the version is raised, but `recover` would not know: {}. Ask again here",
+                   stored.error().message);
   return {};
 }
 
 // The cluster's id covers its founding's settings, so they need no signature.
-Expected<std::optional<RecoveryTerms>> load_recovery_terms(const Cluster& cluster, const ClusterDirectory& directory) {
+Expected<std::optional<RecoveryTerms>> load_recovery_terms(const Cluster& cluster,
+                                                           const ClusterDirectory& directory) {
   if (!cluster.genesis().descent) return std::nullopt;
-  return load_own_motion(cluster.id(), directory.founding_motion()).map([](const std::optional<Motion>& motion) {
-    return motion ? motion->recovery_terms() : std::nullopt;
-  });
+  return load_own_motion(cluster.id(), directory.founding_motion())
+      .map([](const std::optional<Motion>& motion) {
+        return motion ? motion->recovery_terms() : std::nullopt;
+      });
 }
 
-Expected<Restated> load_restated(const Cluster& lost, const ClusterDirectory& directory, const Delegation& given) {
+Expected<Restated> load_restated(const Cluster& lost, const ClusterDirectory& directory,
+                                 const Delegation& given) {
   const auto terms = load_recovery_terms(lost, directory);
   KEELHOLD_TRY(terms);
   const auto version = noted_version(lost.id(), directory);
@@ -63,8 +67,8 @@ Expected<Restated> load_restated(const Cluster& lost, const ClusterDirectory& di
                    directory.root().string(), given.number);
   }
   const bool is_signed = is_authentic(lost, DelegationRequest{noted->delegation, noted->signatures});
-  return Restated{std::ranges::max({founded.delegation, is_signed ? noted->delegation : Delegation{}, given}, {},
-                                   &Delegation::number),
+  return Restated{std::ranges::max({founded.delegation, is_signed ? noted->delegation : Delegation{}, given},
+                                   {}, &Delegation::number),
                   std::max(founded.version, *version), noted->delegation.number};
 }
 

@@ -14,7 +14,8 @@ Expected<> note_version(const ClusterDirectory& directory, const Motion& order);
 Expected<LedgerVersion> noted_version(const Digest& cluster, const ClusterDirectory& directory);
 
 // Nothing unless the directory has the cluster's founding, and that states terms.
-Expected<std::optional<RecoveryTerms>> load_recovery_terms(const Cluster& cluster, const ClusterDirectory& directory);
+Expected<std::optional<RecoveryTerms>> load_recovery_terms(const Cluster& cluster,
+                                                           const ClusterDirectory& directory);
 
 struct Restated {
   Delegation delegation;
@@ -24,6 +25,7 @@ struct Restated {
 };
 
 // `given` is a delegation whose signatures the caller has checked, or none.
-Expected<Restated> load_restated(const Cluster& lost, const ClusterDirectory& directory, const Delegation& given);
+Expected<Restated> load_restated(const Cluster& lost, const ClusterDirectory& directory,
+                                 const Delegation& given);
 
 }  // namespace keelhold

@@ -1,7 +1,5 @@
 #pragma once
 
-// What a recovered ledger has in force, and what its journal lacks.
-
 #include <vector>
 
 #include "ledger/ledger_state.hpp"
@@ -11,7 +9,7 @@ namespace keelhold {
 // Segments that no survivor has intact. Their entries are in the balances, and can never be read again.
 struct Hole {
   SegmentNumber first = 0;
-  SegmentNumber last = 0;
+  SegmentNumber last = 0;  // is lost too
 
   bool operator==(const Hole&) const = default;
 };

@@ -9,7 +9,8 @@ namespace {
 
 // No action of any kind begins with this byte.
 constexpr u8 opening_tag = 0xff;
-static_assert(std::variant_size_v<StopAction> < opening_tag && std::variant_size_v<NumberedAction> < opening_tag);
+static_assert(std::variant_size_v<StopAction> < opening_tag &&
+              std::variant_size_v<NumberedAction> < opening_tag);
 
 struct TaggedOpening {
   u8 tag = opening_tag;

@@ -1,8 +1,8 @@
 #pragma once
 
-// A recovery may have lost stops, limits and dismissals, so its ledger stays closed until the root has had them
-// repeated, and opens it. These rules lie above the ledger's. They only hold requests back, and write no entry,
-// so they are the same for every version. See journal/a-recovered-ledger-stays-closed.md.
+// A recovery may have lost stops, limits and dismissals, so its ledger stays closed until the root has had
+// them repeated, and opens it. These rules lie above the ledger's. They only hold requests back, and write no
+// entry, so they are the same for every version. See journal/a-recovered-ledger-stays-closed.md.
 
 #include "ledger/ledger_state.hpp"
 #include "protocol/request.hpp"

@@ -16,7 +16,8 @@ class ClosedLedgers : public testing::TestWithParam<LedgerVersion> {
  protected:
   void SetUp() override {
     Ledger ledger = Ledger::open(keys.cluster(), keys.gateway_keys());
-    machine = StateMachine::restore(keys.cluster(), StateMachine::first_snapshot(keys.cluster(), ledger)).value();
+    machine =
+        StateMachine::restore(keys.cluster(), StateMachine::first_snapshot(keys.cluster(), ledger)).value();
     ASSERT_EQ(answer_to(keys.request(0, {PlaceHold{{0, 1, 10}, 60}})), executed);
     machine->ledger().set_closed(true);
     restart();
@@ -89,7 +90,8 @@ TEST_P(ClosedLedgers, OpenOnlyAsTheRootHasSeenThem) {
   const Delegation officers = fakes::delegation(1);
   EXPECT_EQ(answer_to(fakes::request_for(keys.cluster(), officers)), GetParam() < 3 ? too_early : executed);
   EXPECT_NE(answer_to(fakes::request_under(keys, officers, opening())), executed);
-  EXPECT_EQ(answer_to(fakes::request_under(keys, officers, numbered_command(2, FundAccount{0, 5}))), too_early);
+  EXPECT_EQ(answer_to(fakes::request_under(keys, officers, numbered_command(2, FundAccount{0, 5}))),
+            too_early);
   EXPECT_EQ(answer_to(payment()), deferred);
   EXPECT_EQ(answer_to(keys.request(opening())), executed);
 }
