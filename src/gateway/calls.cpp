@@ -211,7 +211,8 @@ void seal_and_pay(const SharedCall& call, const Book& book, const Parties& parti
   Backend& backend = call->exchange.backend;
   const PaymentOrder order{std::get<MakePayment>(call->request.operations.front()), parties};
   backend.payments.seal_or_recall(
-      order, book.payer, key_digest(backend.cluster.ledger_id(), book.id, call->request.key), call->exchange.deadline,
+      order, book.payer, key_digest(backend.cluster.ledger_id(), book.id, call->request.key),
+      call->exchange.deadline,
       [call, &book, order, admissions = book.payer.admissions()](ReadReply<MakePayment> sealed) {
         if (!may_go_on(*call, sealed, book, admissions)) return;
         call->request.operations.front() = std::move(*sealed);
@@ -231,11 +232,12 @@ void answer_if_listed(const SharedCall& call, const Book& book) {
 HttpResponse refuse_original(bool is_written) {
   const std::string_view what = "No settled transfer or capture to this member is at that position";
   if (!is_written) return refusal({problems::not_found, fmt::format("{} so far. {}", what, keep_the_key)});
-  return refusal({.type = problems::not_found,
-                  .detail = fmt::format("{}. A payment from before the upgrade to format 3 cannot be returned: "
-                                        "pay it back by a transfer.",
-                                        what),
-                  .is_final = true});
+  return refusal(
+      {.type = problems::not_found,
+       .detail = fmt::format("{}. A payment from before the upgrade to format 3 cannot be returned: "
+                             "pay it back by a transfer.",
+                             what),
+       .is_final = true});
 }
 
 // A position never names another original, so a retry at any gateway is completed to the same call. But one

@@ -33,9 +33,9 @@ class OfferWatch {
 
   Runtime& runtime_;
   Gateway& gateway_;
-  std::map<SequenceNumber, Waiters> readers_;  // by where each has asked the feed to go on
+  std::map<SequenceNumber, Waiters> readers_;   // by where each has asked the feed to go on
   std::map<Position, SequenceNumber> open_to_;  // by offer: no entry up to there has ended it
-  std::map<Position, SequenceNumber> marks_;   // of some recent events
+  std::map<Position, SequenceNumber> marks_;    // of some recent events
   struct Unplaced {
     Position offer = 0;
     SharedWaiter waiter;

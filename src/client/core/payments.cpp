@@ -45,8 +45,8 @@ ReadReply<MakePayment> Payments::seal(const PaymentOrder& order, const KeyDigest
   return payment;
 }
 
-void Payments::seal_or_recall(const PaymentOrder& order, BookPayer& payer, const KeyDigest& call, Time deadline,
-                              OnRead<MakePayment> done) {
+void Payments::seal_or_recall(const PaymentOrder& order, BookPayer& payer, const KeyDigest& call,
+                              Time deadline, OnRead<MakePayment> done) {
   auto recall = [&payer, payment = order.payment, call, deadline,
                  done = std::move(done)](ReadReply<MakePayment> sealed) {
     if (sealed || sealed.error() != ReadError::no_envelope_key) return done(std::move(sealed));

@@ -49,8 +49,8 @@ class Payments {
   ReadReply<MakePayment> seal(const PaymentOrder& order, const KeyDigest& call,
                               const MemberDirectory::Ends& ends);
 
-  // Only a new payment needs an envelope. So if the member's key is lost, and `payer` finds the call's key used,
-  // this gives the payment with none. Paying that, and reconcile(), then lead to the first verdict.
+  // Only a new payment needs an envelope. So if the member's key is lost, and `payer` finds the call's key
+  // used, this gives the payment with none. Paying that, and reconcile(), then lead to the first verdict.
   void seal_or_recall(const PaymentOrder& order, BookPayer& payer, const KeyDigest& call, Time deadline,
                       OnRead<MakePayment> done);
 

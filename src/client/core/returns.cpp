@@ -22,7 +22,8 @@ bool is_from_payee(const Entry& back, const Entry& original) {
          (original.route() != nullptr && is_returnable(original, back.first_member));
 }
 
-// One member's returns in a page. Each member has searches of its own, so none waits in line behind another's.
+// One member's returns in a page. Each member has searches of its own, so none waits in line behind
+// another's.
 struct Claims {
   std::map<Position, std::vector<StatementLine>> waiting;  // by original
   std::size_t searches = 0;

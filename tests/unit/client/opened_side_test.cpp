@@ -11,7 +11,8 @@ TEST_F(OpenedSides, NeverMakeACreditLookLikeTheMembersOwnCall) {
   TestGateway payer(service, trust, 1, true);
   run_for(1500ms);
   std::optional<Position> paid;
-  ASSERT_TRUE(payer.transfer(std::vector{Payment{1, 0, 5}}, never, [&](auto told) { paid = told[0].position; }));
+  ASSERT_TRUE(
+      payer.transfer(std::vector{Payment{1, 0, 5}}, never, [&](auto told) { paid = told[0].position; }));
   await(paid);
   u64 lies = 0;
   service.manners[first_seat()].tamper = [&](FromDoor& message) {

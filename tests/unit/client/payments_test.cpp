@@ -108,8 +108,9 @@ TEST_F(RoutedPayments, ARetryNeedsNoEnvelopeKeyButANewPaymentDoes) {
   restart_payments();
   const auto recalled = [&](const std::string& key) {
     std::optional<ReadReply<MakePayment>> reply;
-    payments().seal_or_recall(order(), *gateway()->payer(0), key_digest(service.cluster().ledger_id(), 0, key),
-                              in(10s), [&](auto told) { reply = std::move(told); });
+    payments().seal_or_recall(order(), *gateway()->payer(0),
+                              key_digest(service.cluster().ledger_id(), 0, key), in(10s),
+                              [&](auto told) { reply = std::move(told); });
     return await(reply);
   };
   EXPECT_EQ(recalled("new"), tl::unexpected(ReadError::no_envelope_key));

@@ -100,8 +100,9 @@ class FalseReturns : public Returns {
     for (const TransferReply& settled : by_other(claims)) EXPECT_EQ(settled.verdict, Verdict::ok);
     const Position received = by_other({Payment{1, 0, 5}}).front().position;
     std::optional<ReadReply<ReturnPayment>> whole;
-    complete_return(*gateway(), {.amount = 1, .details = {.original = received, .code = {'A', 'C', '0', '4'}}},
-                    in(10s), [&](auto told) { whole = std::move(told); });
+    complete_return(*gateway(),
+                    {.amount = 1, .details = {.original = received, .code = {'A', 'C', '0', '4'}}}, in(10s),
+                    [&](auto told) { whole = std::move(told); });
     std::optional<TransferReply> reply;
     gateway().pay({.key = "own", .operations = {await(whole).value()}}, in(10s),
                   [&](auto told) { reply = told.front(); });
@@ -111,8 +112,8 @@ class FalseReturns : public Returns {
 
   std::vector<TransferReply> by_other(std::vector<CallOperation> operations) {
     std::optional<std::vector<TransferReply>> replies;
-    other.pay({.key = fmt::format("at-{}", service.journal.size()), .operations = std::move(operations)}, in(10s),
-              [&](auto told) { replies.emplace(told.begin(), told.end()); });
+    other.pay({.key = fmt::format("at-{}", service.journal.size()), .operations = std::move(operations)},
+              in(10s), [&](auto told) { replies.emplace(told.begin(), told.end()); });
     return await(replies);
   }
 

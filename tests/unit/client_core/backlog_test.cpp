@@ -21,7 +21,8 @@ class LateAnswers : public testing::Test {
   }
 
   void pay_promptly(PayerProcess& process, Duration lasting, Duration gap) {
-    for (const Time end = world.scheduler.now() + lasting; world.scheduler.now() < end; process.run_for(gap)) {
+    for (const Time end = world.scheduler.now() + lasting; world.scheduler.now() < end;
+         process.run_for(gap)) {
       ASSERT_EQ(process.pay(request_of(uuid_v7(world.scheduler.now(), ++keys))).status, PayStatus::decided);
       for (u64 call = 0; call < ring; ++call)
         world.execute(world.ledger->command_of(1, {{world.ledger->call_of(1, {CancelKey{}})}}));

@@ -65,13 +65,16 @@ TEST(TransferNames, OneLeadsOnlyToItsOwnOperation) {
 
 TEST(TransferNames, ThatOfAPaymentOutlastsItsEnvelope) {
   const RecordedCall call{{1, 2, 3}, false, {MakePayment{.amount = 5, .envelope = {1}}}};
-  const auto name_of = [&](const MakePayment& sent) { return TransferName::pending(call.key, false, {sent}); };
+  const auto name_of = [&](const MakePayment& sent) {
+    return TransferName::pending(call.key, false, {sent});
+  };
   EXPECT_EQ(name_of({.amount = 5, .envelope = {2}}).index_in(call), 0U);
   EXPECT_EQ(name_of({.amount = 5}).index_in(call), 0U);
   EXPECT_FALSE(name_of({.amount = 6, .envelope = {1}}).index_in(call));
 
   TransferName old = name_of({});
-  old.check = std::bit_cast<std::array<u64, 4>>(sha256({call.key, encode(false), encode(call.operations)}))[0];
+  old.check =
+      std::bit_cast<std::array<u64, 4>>(sha256({call.key, encode(false), encode(call.operations)}))[0];
   old.check -= old.check % 1024;
   EXPECT_EQ(old.index_in(call), 0U) << "as release 0.4.0 told it";
 }
