@@ -140,19 +140,20 @@ class Recycler {
     if (!error) fs::create_directories(files_.root(), error);
     if (!error) fs::create_directory_symlink(fs::absolute(options_.images), files_.images(), error);
     if (error) return failure("cannot write {}: {}", files_.root().string(), error.message());
+    // A copy would be out of date once a list is replaced, and on one machine it would be copied back.
     for (const fs::path& file : {directory_.genesis(), directory_.warden_list(), directory_.plan()}) {
-      if (!fs::exists(file, error)) continue;
-      const auto bytes = load_file(file, max_public_file_bytes);
-      KEELHOLD_TRY(bytes);
-      KEELHOLD_TRY(store_file(files_.root() / file.filename(), *bytes, Readers::everyone));
+      if (fs::exists(file, error))
+        fs::create_symlink(fs::absolute(file), files_.root() / file.filename(), error);
+      if (error) return failure("cannot hand on {}: {}", file.string(), error.message());
     }
     const PoolHost& machine = seat.config.settings.hosts[host];
     const fs::path own = directory_.agent_template(machine.name);
-    const auto text = fs::exists(own, error)
-                          ? load_text(own, max_public_file_bytes)
-                          : load_plan(directory_.plan()).map([&](const ClusterPlan& plan) {
-                              return to_toml(first_agent_config(plan, seat.config, host, files_));
-                            });
+    const bool has_template = fs::exists(own, error);
+    if (error) return failure("cannot look for {}: {}", own.string(), error.message());
+    const auto text = has_template ? load_text(own, max_public_file_bytes)
+                                   : load_plan(directory_.plan()).map([&](const ClusterPlan& plan) {
+                                       return to_toml(first_agent_config(plan, seat.config, host, files_));
+                                     });
     KEELHOLD_TRY(text);
     KEELHOLD_TRY(store_file(files_.agent_config(machine.name), bytes_of(*text), Readers::everyone));
     const auto agent = load_agent_config(files_.agent_config(machine.name));
