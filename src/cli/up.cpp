@@ -218,6 +218,11 @@ Expected<> up(const UpOptions& options, Output& output) {
   return {};
 }
 
+// It stays empty unless one of its flags is given. Bound directly, CLI11 would make it false.
+void add_switch(CLI::App& command, const std::string& flags, std::optional<bool>& value, const std::string& help) {
+  command.add_flag_function(flags, [&value](std::int64_t count) { value = count > 0; }, help);
+}
+
 }  // namespace
 
 Action up_command(CLI::App& command) {
@@ -244,12 +249,12 @@ Action up_command(CLI::App& command) {
       ->check(CLI::Range(first_ledger_version, newest_ledger_version));
   // Gets an intruder out a second or two sooner. Off, because the seat is empty meanwhile; turn it on only to
   // compare. The figures are at WardenSettings::kill_first, and in journal/successor-first.md.
-  command.add_flag("--kill-first,!--successor-first", options->kill_first,
-                   "Kill a replica before its successor starts, for comparison");
+  add_switch(command, "--kill-first,!--successor-first", options->kill_first,
+             "Kill a replica before its successor starts, for comparison");
   // Shows a new machine for each rebuild. Off, because containers on one machine share its kernel, and cost
   // CPU time to make; turn it on to try `keelhold recycle`. See journal/a-fresh-host-for-every-rebuild.md.
-  command.add_flag("--fresh-hosts,!--no-fresh-hosts", options->fresh_hosts,
-                   "Run each replica and door host in a container, which is replaced after use");
+  add_switch(command, "--fresh-hosts,!--no-fresh-hosts", options->fresh_hosts,
+             "Run each replica and door host in a container, which is replaced after use");
   command.add_option("--images", options->images, "Approve the variants in this directory (the build's)");
   // Lets `attack` take seats over. Off, because these images have a back door; turn it on only for a drill.
   // No gain was measured. See ClusterPlan::drill, and journal/attacks-that-won.md.
