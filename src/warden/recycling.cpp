@@ -43,6 +43,9 @@ void Recycling::update_lives() {
   std::vector<HostLife> updated;
   for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
     HostLife& life = updated.emplace_back(life_of(host));
+    // Until it answers, a program that was stopped may have destroyed it, and the next must make it.
+    if (life.is_away() && !settings_.fresh_hosts && pool_.report(host) != nullptr)
+      life.stage = HostStage::used;
     if (settings_.hosts[host].role == Role::vault || life.is_away()) continue;
     bool is_busy = false;
     bool is_wiping = false;

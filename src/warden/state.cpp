@@ -58,7 +58,6 @@ HostLife WardenState::life_of(const WardenSettings& settings, HostId host) const
   HostLife life = lives.value && host < lives.value->size() ? (*lives.value)[host] : HostLife{};
   if (named != life.configured_key && named != life.key) life = {.key = named};
   life.configured_key = named;
-  if (life.is_away() && !settings.fresh_hosts) life.stage = HostStage::used;
   return life;
 }
 

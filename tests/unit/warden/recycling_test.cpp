@@ -380,6 +380,20 @@ TEST_F(FreshHosts, TurningThemOffKeepsTheKeysAndFreesTheClearedHost) {
   EXPECT_EQ(rig.warden->key_of_host(0), rig.hosts[0]->host_key);
 }
 
+TEST_F(FreshHosts, AHostThatWasHalfMadeWhenTheyWereTurnedOffIsMadeOnceTheyAreOnAgain) {
+  rebuild();
+  ASSERT_EQ(ask(), 0);
+  make(0);
+  restart_warden([&] { rig.settings.fresh_hosts = false; });
+  rebuild();
+  rig.run_for(10s);
+  EXPECT_THAT(alarm("host_silent"), HasSubstr(rig.settings.hosts[0].name));
+  restart_warden([&] { rig.settings.fresh_hosts = true; });
+  recycle_for(10s);
+  EXPECT_EQ(stage(0), HostStage::fresh);
+  EXPECT_EQ(stage(1), HostStage::fresh);
+}
+
 TEST_F(FreshHosts, ANewWardenOnTheSameMachineKeepsTheKeysAndTrustsNoHost) {
   rebuild();
   recycle_for(3s);
