@@ -11,7 +11,8 @@ constexpr Duration own_pause = 1s;
 
 StoreTrouble StoreHealth::trouble() const {
   if (is_unreadable_) return StoreTrouble::unreadable;
-  return can_write() && !unwritable_.empty() ? StoreTrouble::unwritable : write_trouble_;
+  if (write_trouble_ != StoreTrouble::none) return write_trouble_;
+  return awaits_sync_ || !unwritable_.empty() ? StoreTrouble::unwritable : StoreTrouble::none;
 }
 
 void StoreHealth::on_read() {
@@ -53,8 +54,14 @@ void StoreHealth::on_unwritable(NodeId node) {
 
 void StoreHealth::on_written(NodeId node) {
   unwritable_.erase(node);
-  if (std::exchange(write_trouble_, StoreTrouble::none) != StoreTrouble::none)
-    runtime_.info("the store takes objects again");
+  if (!can_write()) runtime_.info("the store takes objects again");
+  write_trouble_ = StoreTrouble::none;
+  awaits_sync_ = false;
+}
+
+void StoreHealth::on_sync(const WriteResult& result) {
+  if (!std::exchange(awaits_sync_, !result.is_stored()) && !result.is_stored())
+    runtime_.warn("the store takes no object: {}", result.cause);
 }
 
 void StoreHealth::on_write_failed(StoreTrouble trouble, std::string_view cause) {

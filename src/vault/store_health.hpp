@@ -14,7 +14,7 @@ class StoreHealth {
   explicit StoreHealth(Runtime& runtime) : runtime_(runtime) {}
 
   StoreTrouble trouble() const;
-  bool can_write() const { return write_trouble_ == StoreTrouble::none; }
+  bool can_write() const { return write_trouble_ == StoreTrouble::none && !awaits_sync_; }
 
   void on_read();
   // A failed read is not damage. True if the node has failed before, and other reads have worked since: then
@@ -29,6 +29,9 @@ class StoreHealth {
 
   void on_written(NodeId node);
   void on_write_failed(StoreTrouble trouble, std::string_view cause);
+  // A sync that works ends only the trouble that a sync began.
+  void on_sync(const WriteResult& result);
+  bool awaits_sync() const { return awaits_sync_; }
   // The store is in trouble until it has this node, whatever else it takes meanwhile.
   void on_unwritable(NodeId node);
   void on_complete(const std::function<bool(NodeId)>& is_within) { std::erase_if(unwritable_, is_within); }
@@ -40,6 +43,7 @@ class StoreHealth {
   Duration offers_waited_{};  // since one last ended, without the vault's own pauses
   Time last_poll_;
   bool is_unreadable_ = false;
+  bool awaits_sync_ = false;
   StoreTrouble write_trouble_ = StoreTrouble::none;
   std::set<NodeId> unwritable_;
   std::map<NodeId, u64> failed_after_;  // so many reads that worked

@@ -86,15 +86,14 @@ void StoreProver::prove(std::vector<Target> targets, bool syncs, std::function<v
     return reading;
   };
   parts_.runtime.run(Queue::bulk_read, read_back,
-                     [this, targets, done = std::move(done)](const Reading& reading) {
+                     [this, targets, syncs, done = std::move(done)](const Reading& reading) {
                        if (reading.flaw) {
                          on_flaw(*reading.flaw);
                        } else {
                          parts_.health.on_read();
                          for (const Target& one : targets) parts_.health.on_intact(one.node);
                        }
-                       if (!reading.synced.is_stored())
-                         parts_.health.on_write_failed(StoreTrouble::unwritable, reading.synced.cause);
+                       if (syncs && !reading.flaw && !targets.empty()) parts_.health.on_sync(reading.synced);
                        done(!reading.flaw && reading.synced.is_stored());
                      });
 }
@@ -171,6 +170,10 @@ void StoreProver::sample() {
   next_sample_ = parts_.runtime.now() + (above ? sample_gap : retry_gap / 2);
   if (!above) return;
   is_sampling_ = true;
+  // Other stores may have made the segment safe whose sync failed, and a quiet ledger brings no other.
+  if (parts_.health.awaits_sync())
+    return prove({{ObjectKind::segment, segment, *above}}, true,
+                 [this](bool /*is_held*/) { is_sampling_ = false; });
   parts_.runtime.run(
       Queue::store,
       [&stored = parts_.stored, above, segment] {

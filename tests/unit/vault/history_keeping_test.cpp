@@ -178,6 +178,23 @@ TEST_F(Keeping, ASuccessorLearnsOfGapsBelowAnIndex) {
   expect_whole(stores[0], {0, 64});
 }
 
+TEST_F(Keeping, TheTroubleOfAFailedSyncEndsOnAQuietLedger) {
+  start_vault(0);
+  grow_to_segments(3);
+  ASSERT_TRUE(vault_fills(0));
+  stores[0].fail_after(0);
+  start_vault(0);
+  const auto has = [&](StoreTrouble trouble) {
+    return scheduler.run_until([&] { return vault(0).trouble == trouble; }, 10s);
+  };
+  ASSERT_TRUE(has(StoreTrouble::unwritable));
+  for (const Seat seat : {1, 2, 3}) start_vault(seat);
+  for (const Seat seat : {1, 2, 3}) ASSERT_TRUE(vault_fills(seat));
+  scheduler.run_for(5s);
+  stores[0].repair();
+  EXPECT_TRUE(has(StoreTrouble::none));
+}
+
 TEST_F(Keeping, AFileThatIsFoundAtTheStartIsReadBackBeforeItIsClaimed) {
   start_vault(0);
   grow_to_segments(3);
