@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "disaster/later_clusters.hpp"
-#include "execution/state_machine.hpp"
+#include "disaster/stored_state.hpp"
 #include "history/number_set.hpp"
 #include "history/stored_checkpoint.hpp"
 
@@ -31,6 +31,9 @@ class StoreUpTo final : public StoreReader {
   Expected<std::vector<ObjectId>> list_folder(ObjectKind kind, u8 level, u64 folder) override {
     return store_.list_folder(kind, level, folder);
   }
+  void overlap(std::size_t count, const std::function<void(std::size_t)>& job) override {
+    store_.overlap(count, job);
+  }
 
  private:
   StoreReader& store_;
@@ -44,24 +47,19 @@ Expected<bool> is_finished(const StoredCheckpoint& checkpoint, StoreReader& stor
       .map([](const std::vector<StoredCopy>& copies) { return !copies.empty(); });
 }
 
-// How many segments come before the newest finished checkpoint, if there is one.
+// How many segments come before the highest finished checkpoint, if there is one.
 Expected<std::optional<SegmentNumber>> sealed_at_newest_checkpoint(const Cluster& cluster,
                                                                    StoreReader& store) {
-  const auto slots = checkpoint_slots(store);
-  KEELHOLD_TRY(slots);
-  for (const u64 slot : *slots) {
-    const auto checkpoints = checkpoints_of_slot(cluster.id(), slot, store);
-    KEELHOLD_TRY(checkpoints);
-    for (const StoredCheckpoint& checkpoint : *checkpoints) {
-      const auto finished = is_finished(checkpoint, store);
-      KEELHOLD_TRY(finished);
-      if (!*finished) continue;
-      const auto state = read_checkpoint(checkpoint, store).and_then([&](const Snapshot& pages) {
-        return StateMachine::restore(cluster, pages);
-      });
-      if (!state) return in_context("its newest checkpoint cannot be restored", state.error());
-      return state->ledger().journal().sealed();
-    }
+  const auto ranked = rank_checkpoints(cluster.id(), std::array{&store});
+  KEELHOLD_TRY(ranked);
+  for (const RankedCheckpoint& checkpoint : *ranked) {
+    const auto finished =
+        checkpoint.load().and_then([&](const StoredCheckpoint& whole) { return is_finished(whole, store); });
+    KEELHOLD_TRY(finished);
+    if (!*finished) continue;
+    const auto state = restore_checkpoint(cluster, checkpoint);
+    if (!state) return in_context("its newest checkpoint cannot be restored", state.error());
+    return state->ledger().journal().sealed();
   }
   return std::nullopt;
 }

@@ -24,7 +24,8 @@ class Trial {
       next.has_only_rivals = false;
       if (entries) next.versions[root] = std::move(*entries);
     }
-    return next;
+    // What could not be read may be the journal's own, or may have told it from a rival.
+    return has_unread_ ? NextSegment{} : next;
   }
 
  private:
@@ -37,13 +38,20 @@ class Trial {
   }
 
   Versions versions_after(const Reenactment& so_far) {
+    const u64 failures = history_.failures(seat_);
+    bool is_unlisted = false;
     Versions all;
     for (const SurvivingDisk& disk : history_.holders_of(number_after(so_far))) {
       if (disk.seat != seat_) continue;
-      for (auto& [root, entries] : history_.versions_on(disk, number_after(so_far))) {
+      Versions on_disk = history_.versions_on(disk, number_after(so_far));
+      is_unlisted = is_unlisted || on_disk.empty();
+      for (auto& [root, entries] : on_disk) {
         if (!all[root]) all[root] = std::move(entries);
       }
     }
+    const bool lacks_one =
+        is_unlisted || std::ranges::any_of(all, [](const auto& one) { return !one.second; });
+    has_unread_ = has_unread_ || (lacks_one && history_.failures(seat_) > failures);
     return all;
   }
 
@@ -53,12 +61,13 @@ class Trial {
     if (!is_past_recovery(so_far)) return false;
     const SegmentNumber number = number_after(so_far);
     if (number == descent_->journal_size / cluster_.segment_entries()) return true;
+    const u64 failures = history_.failures();
     std::set<Digest> before;
     if (const auto root = history_.root_of(number - 1)) before.insert(*root);
     for (const SurvivingDisk& disk : history_.holders_of(number - 1)) {
       for (const Digest& root : history_.roots_named_on(disk, number - 1)) before.insert(root);
     }
-    return before.size() > 1;
+    return before.size() > 1 || history_.failures() > failures;
   }
 
   bool leads_on(Reenactment copy, ByteView segment) {
@@ -84,6 +93,7 @@ class Trial {
   const std::optional<Descent>& descent_;
   SurvivingHistory& history_;
   const Seat seat_;
+  bool has_unread_ = false;
 };
 
 }  // namespace

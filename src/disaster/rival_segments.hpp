@@ -15,7 +15,8 @@ struct NextSegment {
   bool has_only_rivals = false;      // the seat has that number, but only as a recovery gave it up
 };
 
-// What the seat has for the segment that `so_far` ends in, or before.
+// What the seat has for the segment that `so_far` ends in, or before. Nothing, if a read of its stores
+// failed that could have changed the answer: see SurvivingHistory::check_all_was_read().
 NextSegment next_segment(const Cluster& cluster, SurvivingHistory& history, Seat seat, Reenactment& so_far);
 
 }  // namespace keelhold

@@ -197,6 +197,8 @@ class Salvager {
                   : Reenactment(cluster, orders.opening_keys, format1_ended(trail))) {}
 
   Expected<> run() {
+    // The last entry has been looked for, and a failed read must not pass for its loss.
+    if (lacks_last_entry_) KEELHOLD_TRY(history_.check_all_was_read());
     if (trail_.state && !orders_.keep_stores) KEELHOLD_TRY(take_journal(trail_.state->ledger().journal()));
     if (orders_.accept_lost_history) KEELHOLD_TRY(pass_journal(trail_.state->ledger().journal()));
     while (segments_end() > sealed()) {
@@ -275,6 +277,7 @@ class Salvager {
           history_.entries_with({{0, last}, history_.root_of(last).value_or(Digest{})}).value_or(Bytes());
     }
     const std::vector<ByteView> each = split_entries(entries);
+    lacks_last_entry_ = each.empty();
     return each.empty() ? Bytes() : Bytes(each.back().begin(), each.back().end());
   }
 
@@ -334,8 +337,9 @@ class Salvager {
     if (followed.size() < proved_.size) return contradiction("it ends too soon");
     const auto root = history_.root_at(proved_.size);
     if (root && *root != proved_.root) return contradiction("it differs from what other seats agree on");
-    if (!root) proved_ = {};
-    return {};
+    if (root) return {};
+    proved_ = {};
+    return history_.check_all_was_read();
   }
 
   // A store may have outlived its seat's replica, and be ahead of every surviving log. But nothing shows when
@@ -395,6 +399,9 @@ class Salvager {
     std::erase_if(ahead, [&](const auto& one) { return one.second && *one.second <= reenactment_.size(); });
     for (const auto& [seat, size] : ahead) {
       if (size) note_ahead(seat, *size);
+      // With stores alone, the operators choose a seat by how far each is said to reach.
+      if (!size && remains_.survivors.empty())
+        return failure("{}: try again, or leave it out with --ignore-seat {}", size.error().message, seat);
     }
     if (ahead.size() < cluster_.weak_quorum()) return {};
     for (const auto& one : ahead) KEELHOLD_TRY(one.second);
@@ -435,6 +442,7 @@ class Salvager {
   const Trail& trail_;
   JournalPrefix proved_;
   bool used_trust_ = false;
+  bool lacks_last_entry_ = false;
   std::map<Seat, u64> stores_ahead_;
   std::vector<Hole> holes_;
   Stragglers stragglers_;

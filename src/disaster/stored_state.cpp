@@ -1,8 +1,8 @@
 #include "disaster/stored_state.hpp"
 
 #include "history/store_marks.hpp"
-#include "history/stored_checkpoint.hpp"
 #include "history/stored_history.hpp"
+#include "history/watched_reader.hpp"
 
 namespace keelhold {
 namespace {
@@ -28,49 +28,65 @@ Expected<SegmentNumber> given_up_below(StoreReader& store) {
   return end;
 }
 
-bool has_pages(const OpenPages& pages, StoreReader& store) {
-  StoredHistory history(pages.shape(), store);
-  return std::ranges::all_of(pages.nodes(), [&](const TreeNode& node) {
+Expected<bool> has_pages(const OpenPages& pages, StoreReader& store) {
+  Expected<> read;
+  WatchedReader watched({std::shared_ptr<void>(), &store}, [&](const Error& error, int /*attempts*/) {
+    read = tl::unexpected(error);
+    return false;
+  });
+  StoredHistory history(pages.shape(), watched);
+  const bool has_all = std::ranges::all_of(pages.nodes(), [&](const TreeNode& node) {
     return history.descend(node, {0, pages.shape().end_segment(node.id) - 1})
         .and_then([&](const TreeNode& last) { return history.roots(last); })
         .has_value();
   });
+  if (!has_all) KEELHOLD_TRY(read);
+  return has_all;
+}
+
+Expected<bool> any_has_pages(const OpenPages& pages, std::span<StoreReader* const> stores) {
+  Expected<bool> found = false;
+  for (StoreReader* store : stores) {
+    auto has = has_pages(pages, *store);
+    if (has.value_or(false)) return true;
+    if (!has) found = std::move(has);
+  }
+  return found;
 }
 
 }  // namespace
 
 Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat,
                                           Height min_height, bool accepts_loss) {
-  std::multimap<u64, StoreReader*, std::greater<>> slots;
+  std::vector<StoreReader*> stores;
   SegmentNumber given_up = 0;
   for (const SurvivingDisk& disk : remains.object_holders) {
     if (disk.seat != seat || disk.store == nullptr) continue;
-    const auto listed = checkpoint_slots(*disk.store);
-    KEELHOLD_TRY(listed);
-    for (const u64 slot : *listed) slots.emplace(slot, disk.store);
+    stores.push_back(disk.store);
     const auto accepted = given_up_below(*disk.store);
     KEELHOLD_TRY(accepted);
     given_up = std::max(given_up, *accepted);
   }
   const SegmentNumber lacking = first_lacking_segment(remains, given_up);
-  u64 passed_over = 0;
-  for (const auto& [slot, store] : slots) {
-    const auto checkpoints = checkpoints_of_slot(cluster.id(), slot, *store);
-    KEELHOLD_TRY(checkpoints);
-    for (const StoredCheckpoint& checkpoint : *checkpoints) {
-      if (checkpoint.manifest.height < min_height) continue;
-      auto state = read_checkpoint(checkpoint, *store).and_then([&](const Snapshot& pages) {
-        return StateMachine::restore(cluster, pages);
-      });
-      if (is_unreadable(state)) return tl::unexpected(state.error());
-      if (state && (accepts_loss || state->ledger().journal().sealed() <= lacking)) {
-        const bool has_its_pages = has_pages(state->ledger().journal().pages(), *store);
-        return StoredState{std::move(*state), passed_over, has_its_pages};
-      }
-      ++passed_over;
-    }
+  const auto ranked = rank_checkpoints(cluster.id(), stores);
+  KEELHOLD_TRY(ranked);
+  for (const RankedCheckpoint& checkpoint : *ranked) {
+    if (checkpoint.height < min_height) break;
+    auto state = restore_checkpoint(cluster, checkpoint);
+    if (is_unreadable(state)) return tl::unexpected(state.error());
+    if (!state || (!accepts_loss && state->ledger().journal().sealed() > lacking)) continue;
+    const auto has_its_pages = any_has_pages(state->ledger().journal().pages(), stores);
+    KEELHOLD_TRY(has_its_pages);
+    const auto further =
+        std::ranges::count_if(*ranked, [&](const auto& one) { return one.rank() > checkpoint.rank(); });
+    return StoredState{std::move(*state), static_cast<u64>(further), *has_its_pages};
   }
-  return StoredState{{}, passed_over};
+  return StoredState{{}, ranked->size()};
+}
+
+Expected<StateMachine> restore_checkpoint(const Cluster& cluster, const RankedCheckpoint& checkpoint) {
+  return checkpoint.read().and_then(
+      [&](const Snapshot& pages) { return StateMachine::restore(cluster, pages); });
 }
 
 std::map<Seat, Expected<u64>> stored_sizes(const Cluster& cluster, const Remains& remains, const Trail& trail,
@@ -87,7 +103,9 @@ std::map<Seat, Expected<u64>> stored_sizes(const Cluster& cluster, const Remains
 
 bool has_stored_checkpoint(const Remains& remains) {
   return std::ranges::any_of(remains.object_holders, [](const SurvivingDisk& disk) {
-    return disk.store != nullptr && !checkpoint_slots(*disk.store).value_or(std::vector<u64>()).empty();
+    if (disk.store == nullptr) return false;
+    const auto slots = checkpoint_slots(*disk.store);
+    return !slots || !slots->empty();
   });
 }
 

@@ -2,27 +2,30 @@
 
 #include "disaster/trail.hpp"
 #include "execution/state_machine.hpp"
+#include "history/stored_checkpoint.hpp"
 
 namespace keelhold {
 
 struct StoredState {
   std::optional<StateMachine> state;
   u64 passed_over = 0;
-  // Its store also has the top of the tree that the state names, down to the last segment.
+  // One of the seat's stores also has the top of the tree that the state names, down to the last segment.
   bool has_its_pages = false;
 };
 
-// From the newest checkpoint in that seat's stores that is intact, and all of whose segments have survived
+// From the highest checkpoint in that seat's stores that is intact, and all of whose segments have survived
 // or been given up: by `store accept`, or else with `accepts_loss`.
 // It is only that seat's word. A failed read is a failure, so that the same stores always give the same
 // state.
 Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat,
                                           Height min_height, bool accepts_loss = false);
+Expected<StateMachine> restore_checkpoint(const Cluster& cluster, const RankedCheckpoint& checkpoint);
 // How many entries that state has, for each seat whose stores have one from after the trail's.
 // A store that cannot be read may have one.
 std::map<Seat, Expected<u64>> stored_sizes(const Cluster& cluster, const Remains& remains, const Trail& trail,
                                            bool accepts_loss = false);
 
+// Or may have one, since a store cannot be listed.
 bool has_stored_checkpoint(const Remains& remains);
 
 }  // namespace keelhold

@@ -15,12 +15,31 @@ SurvivingHistory::SurvivingHistory(const Cluster& cluster, const Remains& remain
   if (trail.state) tree_.advance_to(trail.state->ledger().journal().pages());
 }
 
+SurvivingHistory::Source::Source(TreeShape shape, const SurvivingDisk& disk)
+    : reader(objects_on(disk),
+             [this](const Error& error, int /*attempts*/) {
+               failed_read = error;
+               return false;
+             }),
+      history(shape, reader) {}
+
 SurvivingHistory::Source& SurvivingHistory::source_of(const SurvivingDisk& disk) {
   return sources_.try_emplace({disk.files, disk.store}, tree_.shape(), disk).first->second;
 }
 
 void SurvivingHistory::note(const SurvivingDisk& disk, const Flaw& flaw) {
-  if (flaw.kind == Flaw::Kind::unreadable) failed_reads_[disk.seat] = disk.name + ": " + flaw.cause;
+  const std::optional<Error> failed = std::exchange(source_of(disk).failed_read, std::nullopt);
+  if (!failed) return;
+  failed_reads_[disk.seat] =
+      fmt::format("{}: {}{}", disk.name, flaw.cause,
+                  flaw.kind == Flaw::Kind::unreadable ? "" : ", and " + failed->message);
+  ++failures_[disk.seat];
+}
+
+u64 SurvivingHistory::failures(std::optional<Seat> seat) const {
+  u64 count = 0;
+  for (const auto& [whose, its] : failures_) count += whose == seat.value_or(whose) ? its : 0;
+  return count;
 }
 
 Expected<> SurvivingHistory::check_all_was_read(std::optional<Seat> seat) const {
@@ -41,9 +60,11 @@ std::vector<SurvivingDisk> SurvivingHistory::holders_of(SegmentNumber number) co
 
 std::vector<StoreAtHand> SurvivingHistory::at_hand(std::span<const SurvivingDisk> disks) {
   std::vector<StoreAtHand> stores;
-  for (const SurvivingDisk& disk : disks)
+  for (const SurvivingDisk& disk : disks) {
+    source_of(disk).failed_read.reset();
     stores.push_back(
         {disk.seat, &source_of(disk).history, [this, disk](const Flaw& flaw) { note(disk, flaw); }});
+  }
   return stores;
 }
 
@@ -51,11 +72,15 @@ std::vector<Digest> SurvivingHistory::roots_named_on(const SurvivingDisk& disk, 
   Source& source = source_of(disk);
   if (!source.named) {
     source.named.emplace();
-    const auto listed = source.reader->list(ObjectKind::segment, 0, [&](const ObjectId& id) {
+    const auto listed = source.reader.list(ObjectKind::segment, 0, [&](const ObjectId& id) {
       source.named->emplace(id.node.number, id.root);
       return true;
     });
-    if (!listed) note(disk, {Flaw::Kind::unreadable, {}, listed.error().message});
+    if (!listed) {
+      note(disk, {Flaw::Kind::unreadable, {}, listed.error().message});
+      source.named.reset();
+      return {};
+    }
   }
   std::vector<Digest> roots;
   for (auto next = source.named->lower_bound({number, {}});

@@ -3,6 +3,7 @@
 #include "disaster/trail.hpp"
 #include "history/gathering.hpp"
 #include "history/journal_tree.hpp"
+#include "history/watched_reader.hpp"
 
 namespace keelhold {
 
@@ -33,12 +34,17 @@ class SurvivingHistory {
   // Fails if a listing or a read has failed so far, on that seat's disks or else on any. What then seems to
   // be missing or damaged may be intact.
   Expected<> check_all_was_read(std::optional<Seat> seat = {}) const;
+  // Counts those failures, so that a caller can tell whether one of its own answers rests on any.
+  u64 failures(std::optional<Seat> seat = {}) const;
 
  private:
   struct Source {
-    Source(TreeShape shape, const SurvivingDisk& disk) : reader(objects_on(disk)), history(shape, *reader) {}
+    Source(TreeShape shape, const SurvivingDisk& disk);
+    Source(const Source&) = delete;
 
-    std::shared_ptr<StoreReader> reader;
+    // Since at_hand(). What is left of a damaged object may lie behind it, whatever the flaw is called.
+    std::optional<Error> failed_read;
+    WatchedReader reader;
     StoredHistory history;
     std::optional<std::set<std::pair<SegmentNumber, Digest>>> named;  // listed when first needed
   };
@@ -53,6 +59,7 @@ class SurvivingHistory {
   const Trail& trail_;
   JournalTree tree_;
   std::map<Seat, std::string> failed_reads_;
+  std::map<Seat, u64> failures_;
   std::map<std::pair<const void*, const void*>, Source> sources_;
 };
 

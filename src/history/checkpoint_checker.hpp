@@ -42,6 +42,7 @@ class CheckpointChecker {
 
  private:
   OfferResult state_of(u64 slot);
+  Expected<Height> height_before(u64 slot);
   OfferResult admit_manifest(const ManifestOffer& offer, u64 slot, Time now);
   OfferResult admit_piece(ByteView bytes);
 

@@ -1,5 +1,7 @@
 #include "history/stored_checkpoint.hpp"
 
+#include <atomic>
+#include <map>
 #include <set>
 
 #include "storage/checkpoint_file.hpp"
@@ -41,13 +43,60 @@ Expected<Bytes> read_object(const ObjectId& id, StoreReader& store) {
   auto copies = store.copies(id);
   KEELHOLD_TRY(copies);
   copies->resize(std::min(copies->size(), max_tried));
-  Expected<Bytes> plain = failure("it is not in the store");
+  Error worst{"it is not in the store"};
   for (const StoredCopy& copy : *copies) {
-    plain = read_copy(copy, store);
-    if (plain || is_unreadable(plain)) break;
+    auto plain = read_copy(copy, store);
+    if (plain) return plain;
+    if (!worst.unreadable) worst = plain.error();
   }
-  if (!plain) return in_context(key_prefix(id), plain.error());
-  return plain;
+  return in_context(key_prefix(id), worst);
+}
+
+// Nothing if it is damaged.
+Expected<std::optional<ClusterManifest>> read_manifest(const ObjectId& id, StoreReader& store) {
+  auto stored = read_object(id, store).and_then(decode<ClusterManifest>);
+  if (is_unreadable(stored)) return tl::unexpected(stored.error());
+  return stored ? std::optional(std::move(*stored)) : std::nullopt;
+}
+
+// The earliest slot first.
+Expected<std::vector<RankedCheckpoint>> checkpoints_in(StoreReader& store) {
+  std::map<u64, std::set<ObjectId>> slots;
+  KEELHOLD_TRY(store.list(ObjectKind::checkpoint, 0, [&](const ObjectId& id) {
+    std::set<ObjectId>& ids = slots[id.node.number];
+    ids.insert(id);
+    if (ids.size() > max_tried) ids.erase(std::prev(ids.end()));
+    return true;
+  }));
+  std::vector<RankedCheckpoint> found;
+  for (const auto& [slot, ids] : slots) {
+    for (const ObjectId& id : ids) found.push_back({&store, id});
+  }
+  std::vector<Expected<>> outcomes(found.size());
+  std::atomic<bool> has_failed = false;
+  store.overlap(found.size(), [&](std::size_t index) {
+    if (has_failed) return;
+    outcomes[index] = read_manifest(found[index].id, store).map([&](const auto& stored) {
+      if (!stored) return;
+      found[index].cluster = stored->cluster;
+      found[index].height = stored->manifest.height;
+    });
+    if (!outcomes[index]) has_failed = true;
+  });
+  for (const Expected<>& outcome : outcomes) KEELHOLD_TRY(outcome);
+  return found;
+}
+
+// Nothing but their dates is left to go by.
+void place_damaged(std::span<RankedCheckpoint> by_slot) {
+  u64 slot = 0;
+  Height highest;
+  Height highest_before;
+  for (RankedCheckpoint& one : by_slot) {
+    if (std::exchange(slot, one.id.node.number) != one.id.node.number) highest_before = highest;
+    if (!one.cluster) one.height = highest_before;
+    highest = std::max(highest, one.height);
+  }
 }
 
 }  // namespace
@@ -57,9 +106,14 @@ ObjectId StoredCheckpoint::piece(std::size_t index) const {
   return {ObjectKind::piece, {0, slot * numbers_per_slot + index}, manifest.pieces.at(index)};
 }
 
-WriteResult store_manifest(const Cluster& cluster, const StoredCheckpoint& checkpoint, StoreWriter& store) {
+std::pair<ObjectId, Bytes> manifest_object(const Cluster& cluster, const StoredCheckpoint& checkpoint) {
   const Bytes bytes = encode(ClusterManifest{cluster.id(), checkpoint.manifest});
-  return store_piece({ObjectKind::checkpoint, {0, checkpoint.slot}, sha256({bytes})}, bytes, store);
+  return {{ObjectKind::checkpoint, {0, checkpoint.slot}, sha256({bytes})}, bytes};
+}
+
+WriteResult store_manifest(const Cluster& cluster, const StoredCheckpoint& checkpoint, StoreWriter& store) {
+  const auto [id, bytes] = manifest_object(cluster, checkpoint);
+  return store_piece(id, bytes, store);
 }
 
 WriteResult store_piece(const ObjectId& id, ByteView bytes, StoreWriter& store) {
@@ -68,6 +122,18 @@ WriteResult store_piece(const ObjectId& id, ByteView bytes, StoreWriter& store) 
   Bytes object = encode(Label{.packed_bytes = static_cast<u32>(packed.size())});
   object.insert(object.end(), packed.begin(), packed.end());
   return store.create({id}, object);
+}
+
+WriteResult store_and_read_back(const ObjectId& id, ByteView bytes, StoreWriter& writer,
+                                StoreReader& reader) {
+  constexpr int max_attempts = 3;
+  for (int attempt = 1;; ++attempt) {
+    WriteResult written = store_piece(id, bytes, writer);
+    if (!written.is_stored()) return written;
+    const auto read = read_object(id, reader);
+    if (read) return written;
+    if (attempt == max_attempts) return {WriteResult::Status::failed, read.error().message};
+  }
 }
 
 Expected<std::vector<u64>> checkpoint_slots(StoreReader& store) {
@@ -88,13 +154,37 @@ Expected<std::vector<StoredCheckpoint>> checkpoints_of_slot(const Digest& cluste
   ids->resize(std::min(ids->size(), max_tried));
   std::vector<StoredCheckpoint> found;
   for (const ObjectId& id : *ids) {
-    auto stored = read_object(id, store).and_then(decode<ClusterManifest>);
-    if (is_unreadable(stored)) return tl::unexpected(stored.error());
-    if (!stored || stored->cluster == cluster)
+    auto read = read_manifest(id, store);
+    KEELHOLD_TRY(read);
+    if (std::optional<ClusterManifest>& stored = *read; !stored || stored->cluster == cluster)
       found.push_back({slot, stored ? std::move(stored->manifest) : Manifest{}});
   }
   std::ranges::sort(found, std::greater{}, [](const StoredCheckpoint& one) { return one.manifest.height; });
   return found;
+}
+
+Expected<StoredCheckpoint> RankedCheckpoint::load() const {
+  return read_manifest(id, *store).map([&](std::optional<ClusterManifest> stored) {
+    return StoredCheckpoint{id.node.number, stored ? std::move(stored->manifest) : Manifest{}};
+  });
+}
+
+Expected<Snapshot> RankedCheckpoint::read() const {
+  return load().and_then([&](const StoredCheckpoint& whole) { return read_checkpoint(whole, *store); });
+}
+
+Expected<std::vector<RankedCheckpoint>> rank_checkpoints(const std::optional<Digest>& cluster,
+                                                         std::span<StoreReader* const> stores) {
+  std::vector<RankedCheckpoint> all;
+  for (StoreReader* store : stores) {
+    auto found = checkpoints_in(*store);
+    KEELHOLD_TRY(found);
+    std::erase_if(*found, [&](const auto& one) { return cluster && one.cluster && one.cluster != cluster; });
+    place_damaged(*found);
+    all.insert(all.end(), found->begin(), found->end());
+  }
+  std::ranges::sort(all, std::greater{}, [](const auto& one) { return std::pair(one.rank(), one.id); });
+  return all;
 }
 
 Expected<Snapshot> read_checkpoint(const StoredCheckpoint& checkpoint, StoreReader& store) {

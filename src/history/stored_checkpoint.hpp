@@ -17,16 +17,37 @@ struct StoredCheckpoint {
   ObjectId piece(std::size_t index) const;
 };
 
+std::pair<ObjectId, Bytes> manifest_object(const Cluster& cluster, const StoredCheckpoint& checkpoint);
 WriteResult store_manifest(const Cluster& cluster, const StoredCheckpoint& checkpoint, StoreWriter& store);
 WriteResult store_piece(const ObjectId& id, ByteView bytes, StoreWriter& store);
+// Sends it again if it is not there, as when a proxy has answered for the service.
+WriteResult store_and_read_back(const ObjectId& id, ByteView bytes, StoreWriter& writer, StoreReader& reader);
 
 // The store is untrusted. These block.
 
-// Of any cluster, the newest first.
+// Of any cluster, the latest first. A date is no order in the ledger: see rank_checkpoints().
 Expected<std::vector<u64>> checkpoint_slots(StoreReader& store);
 // That cluster's, finished or not, the highest first. One whose manifest is damaged has no pieces.
 Expected<std::vector<StoredCheckpoint>> checkpoints_of_slot(const Digest& cluster, u64 slot,
                                                             StoreReader& store);
+
+// Without its manifest, of which a large ledger's store has gigabytes.
+struct RankedCheckpoint {
+  StoreReader* store = nullptr;
+  ObjectId id;
+  std::optional<Digest> cluster;  // nothing if the manifest is damaged, and so may be any cluster's
+  Height height;                  // then the highest that its store has from an earlier slot
+
+  std::pair<Height, bool> rank() const { return {height, !cluster}; }
+  Expected<StoredCheckpoint> load() const;
+  Expected<Snapshot> read() const;
+};
+
+// That cluster's, or else all, finished or not: the furthest in the ledger first, whenever each was stored.
+// It reads every manifest, and fails if one cannot be read.
+Expected<std::vector<RankedCheckpoint>> rank_checkpoints(const std::optional<Digest>& cluster,
+                                                         std::span<StoreReader* const> stores);
+
 // Fails unless every piece is there and intact.
 Expected<Snapshot> read_checkpoint(const StoredCheckpoint& checkpoint, StoreReader& store);
 

@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 #include <openssl/evp.h>
 
+#include <charconv>
 #include <pugixml.hpp>
 #include <thread>
 
@@ -68,6 +69,21 @@ std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_of(const Buc
   curl_slist* list = nullptr;
   for (const std::string& header : all) list = curl_slist_append(list, header.c_str());
   return {list, curl_slist_free_all};
+}
+
+// From "bytes 0-99/1234". A header that is itself cut short names a last byte beyond that size.
+std::optional<u64> object_bytes_in(CURL* curl) {
+  curl_header* header = nullptr;
+  if (curl_easy_header(curl, "Content-Range", 0, CURLH_HEADER, -1, &header) != CURLHE_OK) return std::nullopt;
+  const std::string_view range = header->value;
+  const auto number_after = [&](char mark) {
+    const std::string_view rest = range.substr(range.find(mark) + 1);
+    u64 number = 0;
+    std::from_chars(rest.begin(), rest.end(), number);
+    return number;
+  };
+  const u64 size = number_after('/');
+  return number_after('-') < size ? std::optional(size) : std::nullopt;
 }
 
 }  // namespace
@@ -145,6 +161,7 @@ Expected<S3Reply> S3Client::send_once(const S3Request& request) {
   }
   last_reply_ = Stopwatch::now();
   curl_easy_getinfo(curl.get(), CURLINFO_RESPONSE_CODE, &reply.status);
+  reply.object_bytes = object_bytes_in(curl.get());
   return reply;
 }
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -22,6 +23,7 @@ struct S3Request {
 struct S3Reply {
   long status = 0;
   Bytes body;
+  std::optional<u64> object_bytes;  // if a Content-Range says so
 
   bool is_ok() const { return status / 100 == 2; }
   // Such as "NoSuchKey". Empty if the reply names none.

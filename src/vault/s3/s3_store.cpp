@@ -49,7 +49,11 @@ Expected<Bytes> S3Store::read(const StoredCopy& copy, u64 offset, std::size_t si
   auto reply = client_.send(request);
   KEELHOLD_TRY(reply);
   if (reply->status == 206 && reply->body.size() == size) return std::move(reply->body);
-  if (reply->status == 206 || reply->status == 416) return failure("it is too short");
+  if (reply->status == 416 ||
+      (reply->status == 206 && reply->object_bytes.value_or(offset + size) < offset + size))
+    return failure("it is too short");
+  // A proxy may end each reply by closing the connection.
+  if (reply->status == 206) return unreadable(failure("the S3 service's reply was cut short"));
   if (const std::string code = reply->code(); code == "NoSuchKey" || code == "NoSuchVersion")
     return failure("it is not in the store");
   return refused(*reply);

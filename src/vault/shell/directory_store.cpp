@@ -34,7 +34,7 @@ class Reader final : public StoreReader {
     Bytes bytes(size);
     for (std::size_t done = 0; done < size;) {
       const ssize_t count = ::pread(file.get(), &bytes[done], size - done, static_cast<off_t>(offset + done));
-      if (count == 0) return failure("it is too short");
+      if (count == 0) return unreadable(failure("a read of it was cut short"));
       if (count < 0) return unreadable(system_failure("cannot read it"));
       done += static_cast<std::size_t>(count);
     }

@@ -21,6 +21,7 @@ from .stores import store_of, wait_until_history_is_complete
 from .waiting import wait_until
 
 ACCESS_KEY, SECRET_KEY = "owner", "a-secret-that-only-the-tests-use"
+PASSED_ON = ("Content-Range",)
 
 
 def _free_port(host):
@@ -103,16 +104,18 @@ class _Relayed(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
 
+    def forward(self, body):
+        service = http.client.HTTPConnection(*self.server.service)
+        service.request(self.command, self.path, body or None, dict(self.headers))
+        reply = service.getresponse()
+        content = reply.read()
+        service.close()
+        return reply.status, content, {name: reply.headers[name] for name in PASSED_ON if name in reply.headers}
+
     def relay(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append((self.command, self.path))
-        if not (answer := self.server.fault(self)):
-            service = http.client.HTTPConnection(*self.server.service)
-            service.request(self.command, self.path, body or None, dict(self.headers))
-            reply = service.getresponse()
-            answer = reply.status, reply.read(), {}
-            service.close()
-        status, content, headers = answer
+        status, content, headers = self.server.fault(self) or self.forward(body)
         self.send_response(status)
         for name, value in {"Content-Length": len(content), **headers}.items():
             self.send_header(name, value)

@@ -55,6 +55,17 @@ TEST_F(StoredCheckpoints, OneIsTakenInEachPeriod) {
   EXPECT_EQ(*read_newest().value().at(1), Bytes(1000, 102));
 }
 
+TEST_F(StoredCheckpoints, OneThatWasMisdatedDoesNotCountWhenItsPeriodComes) {
+  now += 2 * period;
+  ASSERT_TRUE(stores_whole(1));
+  now -= period;
+  ASSERT_TRUE(stores_whole(2));
+  now += period;
+  EXPECT_TRUE(stores_whole(3));
+  restart();
+  EXPECT_EQ(admit(offer(4)), Status::refused);
+}
+
 TEST_F(StoredCheckpoints, APeriodWaitsForOneThatComesAfterItsEnd) {
   const Time first = checker->admit(IsCheckpointWanted{}, now).wanted_since;
   now += 2 * period;
@@ -64,6 +75,22 @@ TEST_F(StoredCheckpoints, APeriodWaitsForOneThatComesAfterItsEnd) {
   EXPECT_TRUE(stores_whole(2));
   EXPECT_EQ(admit(offer(3)), Status::refused);
   EXPECT_EQ(*read_newest().value().at(1), Bytes(1000, 102));
+}
+
+TEST_F(StoredCheckpoints, AWriteThatWasOnlyAcknowledgedIsSentAgain) {
+  struct Proxy final : FileStore {
+    using FileStore::FileStore;
+    WriteResult create(const ObjectName& name, ByteView bytes) override {
+      return is_down || seen.insert(name).second ? WriteResult{} : FileStore::create(name, bytes);
+    }
+    std::set<ObjectName> seen;
+    bool is_down = true;
+  } proxy(files);
+  checker.emplace(test.cluster(), store, proxy, period);
+  EXPECT_EQ(admit(offer(1)), Status::unwritable);
+  proxy.is_down = false;
+  EXPECT_TRUE(stores_whole(1));
+  EXPECT_TRUE(read_newest());
 }
 
 TEST_F(StoredCheckpoints, NothingGetsInWithoutEnoughLiveSeats) {
