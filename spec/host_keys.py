@@ -30,6 +30,8 @@ class World(NamedTuple):
     held: tuple[State | None, ...] = (State(),) * AGENTS
     key: int = 0
     has_disk: bool = False
+    keeps_proof: bool = False  # a disk that is set aside, which only the host's agent knows of
+    says_it_keeps_proof: bool = False
     is_ordered: bool = False  # the program is about to destroy the host
     made: int | None = None  # a key that the warden is still to be told
     flaw: str | None = None
@@ -77,12 +79,16 @@ def warden_steps(world: World) -> Iterator[tuple[str, World]]:
         return
     if reaches(world, HOST):
         yield "the host carries out its order", world._replace(has_disk=state.has_disk)
+    if reaches(world, HOST) and world.has_disk and state.has_disk and state.generation < GENERATIONS:
+        yield "the host sets its disk aside", written(world, has_disk=False)._replace(
+            has_disk=False, keeps_proof=True, says_it_keeps_proof=True)
     if state.generation == GENERATIONS:
         return
     yield "the state is saved again", written(world)
     if state.stage == "in service" or not holds("no_disk_for_a_leaving_host"):
         yield "a disk is placed there", written(world, has_disk=True)
-    if state.stage == "in service" and (not state.has_disk or not holds("only_an_empty_host")):
+    is_empty = not (state.has_disk or world.has_disk or world.says_it_keeps_proof)
+    if state.stage == "in service" and (is_empty or not holds("only_an_empty_host")):
         yield "the host is cleared", written(world, stage="cleared")
     if state.stage == "cleared" and world.made is not None:
         yield "the warden takes the new key", written(world, stage="arriving", key=world.made)._replace(made=None)
@@ -99,11 +105,19 @@ def recycler_steps(world: World) -> Iterator[tuple[str, World]]:
     if world.is_ordered and world.key < HOSTS_MADE:
         yield "the program replaces the host", world._replace(
             is_ordered=False, key=world.key + 1, made=world.key + 1, held=(None, *world.held[1:]),
-            flaw="NO_DISK_IS_DESTROYED" if world.has_disk else None)
+            flaw="NO_DISK_IS_DESTROYED" if world.has_disk or world.keeps_proof else None)
     yield "the recycler is killed", world._replace(is_ordered=False, made=None)
 
 
+def looking_steps(world: World) -> Iterator[tuple[str, World]]:
+    yield "an operator takes away what was set aside", world._replace(keeps_proof=False)
+    yield "the agent looks for a disk that is set aside", world._replace(says_it_keeps_proof=world.keeps_proof)
+    if not holds("a_failed_look_changes_nothing"):
+        yield "that look fails", world._replace(says_it_keeps_proof=False)
+
+
 def steps(world: World) -> Iterator[tuple[str, World]]:
+    yield from looking_steps(world)
     yield from agent_steps(world)
     yield from warden_steps(world)
     yield from recycler_steps(world)

@@ -69,6 +69,8 @@ Inventory::Inventory(const Cluster& cluster, const ClusterDirectory& directory, 
     locations_.push_back(look_at(Kind::store, directory.store(seat), seat, Role::vault));
     stores.erase(directory.store(seat));
   }
+  // An agent was killed as it made one.
+  std::erase_if(stores, [](const fs::path& path) { return path.native().ends_with(partial_suffix); });
   for (const fs::path& path : stores) locations_.push_back(look_at(Kind::store, path, {}, Role::vault));
 }
 

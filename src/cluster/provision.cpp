@@ -78,7 +78,9 @@ Expected<> check_holds_no_votes(const Cluster& cluster, const WardenSettings& se
   if (!fs::exists(witness_directory(home))) return {};
   const auto copies = open_disk_files(witness_directory(home));
   KEELHOLD_TRY(copies);
-  for (const FoundCopy& copy : find_copies(cluster, settings.seat, **copies)) {
+  const auto found = find_copies(cluster, settings.seat, **copies);
+  KEELHOLD_TRY(found);
+  for (const FoundCopy& copy : *found) {
     if (copy.owner.lease) return in_the_way(witness_directory(home));
   }
   return {};

@@ -62,8 +62,12 @@ class Reader {
       const auto names = disk.files->list();
       KEELHOLD_TRY(names);
       if (!read_replica(disk, *names)) return {};
-      std::vector<WitnessedVotes>& copies = loads_[disk.seat].copies;
-      std::ranges::move(read_witnessed_votes(cluster_, disk.seat, *disk.files), std::back_inserter(copies));
+      auto votes = read_witnessed_votes(cluster_, disk.seat, *disk.files);
+      if (!votes) {
+        return failure("a witness's copy in {} could not be read, and may be intact ({}): try again, or remove it",
+                       disk.name, votes.error().message);
+      }
+      std::ranges::move(*votes, std::back_inserter(loads_[disk.seat].copies));
     }
     const auto runs = segment_runs_on(disk, TreeShape(cluster_));
     KEELHOLD_TRY(runs);

@@ -26,10 +26,12 @@ std::optional<VotePiece> join_pieces(const std::vector<Bytes>& pieces) {
 
 }  // namespace
 
-std::vector<WitnessedVotes> read_witnessed_votes(const Cluster& cluster, Seat seat, Files& files) {
+Expected<std::vector<WitnessedVotes>> read_witnessed_votes(const Cluster& cluster, Seat seat, Files& files) {
+  const auto copies = find_copies(cluster, seat, files);
+  KEELHOLD_TRY(copies);
   Verifier verifier(cluster);
   std::vector<WitnessedVotes> found;
-  for (const FoundCopy& copy : find_copies(cluster, seat, files)) {
+  for (const FoundCopy& copy : *copies) {
     const auto incarnation = author_of(verifier, seat, copy.owner);
     const auto whole = join_pieces(copy.pieces);
     if (!incarnation || !whole) continue;

@@ -16,7 +16,7 @@ struct WitnessedVotes {
 };
 
 // One for each of the seat's copies in `files` that can be read whole. Changes nothing.
-std::vector<WitnessedVotes> read_witnessed_votes(const Cluster& cluster, Seat seat, Files& files);
+Expected<std::vector<WitnessedVotes>> read_witnessed_votes(const Cluster& cluster, Seat seat, Files& files);
 
 // How many of a replica's witnesses must be read for one of them to have each vote that it sent.
 std::size_t copies_needed(std::size_t witnesses);

@@ -58,6 +58,13 @@ Expected<> Agent::look_for_fork(Bay bay) {
   return machine_.has_fork_notice(bay).map([&](bool is_there) { bays_[bay].forked = is_there; });
 }
 
+void Agent::look_for_set_aside() {
+  const Expected<bool> found = machine_.has_set_aside();
+  if (found) has_set_aside_ = *found;
+  if (!std::exchange(is_blind_, !found) && !found)
+    runtime_.warn("a disk may be set aside here: {}", found.error().message);
+}
+
 void Agent::on_new_warden() {
   for (auto& [bay, state] : bays_) {
     state.serial = state.crashed_serial = 0;
@@ -191,7 +198,7 @@ void Agent::on_wiped(Bay bay, const Expected<>& outcome) {
   BayState& state = bays_[bay];
   state.wiping = false;
   state.empty = outcome.has_value();
-  if (state.forked) has_set_aside_ = machine_.has_set_aside();
+  if (state.forked) has_set_aside_ = machine_.has_set_aside().value_or(true);
   state.forked = state.forked && !outcome;
   if (!outcome) state.trouble = outcome.error().message;
   runtime_.info("bay {}: {}", bay, outcome ? "wiped" : state.trouble);
@@ -225,8 +232,9 @@ Time Agent::poll() {
     for (const auto& [bay, state] : bays_) {
       if (state.serial == 0 && !state.empty && !state.process && !state.wiping) look_into(bay);
     }
-    has_set_aside_ = has_set_aside_ && machine_.has_set_aside();
-    machine_.report_to_warden(report(now));
+    // An idle host may be destroyed on this report's word. One that has never known stays silent.
+    if (!running || has_set_aside_ != false) look_for_set_aside();
+    if (has_set_aside_.has_value()) machine_.report_to_warden(report(now));
     next_report_ = now + (running ? busy_beat : idle_beat);
   }
   return std::min(wake, next_report_);
@@ -306,7 +314,7 @@ AgentReport Agent::report(Time now) {
   AgentReport report{machine_.approved_variants(), machine_.has_sandbox(), {}, {.clock = now}};
   report.witness = machine_.witness_report();
   report.record = machine_.saved_record();
-  report.has_set_aside = has_set_aside_;
+  report.has_set_aside = has_set_aside_.value_or(true);
   report.store = machine_.store_report().value_or(StoreReport{});
   std::erase_if(bays_with_files_, [&](Bay bay) { return machine_.is_empty(bay); });
   report.store.has_files_in_bays = !bays_with_files_.empty();

@@ -36,7 +36,7 @@ class Machine {
   virtual Expected<std::optional<DiskMark>> journal_mark(Bay /*bay*/) { return std::nullopt; }
   // As wipe(), but the disk's files are kept outside the bays, in a bounded share of the host's room.
   virtual void set_aside(Bay bay) = 0;
-  virtual bool has_set_aside() = 0;
+  virtual Expected<bool> has_set_aside() = 0;
 
   // Of the warden that the host obeys.
   virtual Term warden_term() = 0;
@@ -118,6 +118,7 @@ class Agent {
   void kill(Bay bay, BayState& state, std::string_view why);
   void carry_out(Bay bay, BayState& state);
   Expected<> look_for_fork(Bay bay);
+  void look_for_set_aside();
   void wipe_or_set_aside(Bay bay, BayState& state, DiskJournal journal);
   AgentReport report(Time now);
 
@@ -132,7 +133,8 @@ class Agent {
   bool news_ = true;
   Time next_report_;
   bool is_stuck_ = false;
-  bool has_set_aside_ = machine_.has_set_aside();
+  std::optional<bool> has_set_aside_;  // by the last look that worked
+  bool is_blind_ = false;              // the last one failed
   OwnPauses pauses_;
 };
 

@@ -11,6 +11,7 @@
 #include "history/file_store.hpp"
 #include "os/disk_call.hpp"
 #include "os/disk_files.hpp"
+#include "os/whole_directory.hpp"
 #include "storage/checkpoint_file.hpp"
 #include "storage/disk_claim.hpp"
 #include "storage/fork_notice.hpp"
@@ -132,10 +133,11 @@ Expected<std::set<std::string>> files_to_keep(const fs::path& disk, u64 free_byt
 }
 
 // Not if the bay is a mount point, or a link to somewhere else.
-bool can_be_renamed(const fs::path& disk) {
+Expected<bool> can_be_renamed(const fs::path& disk) {
   struct statx about{};
-  return ::statx(AT_FDCWD, disk.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &about) == 0 &&
-         S_ISDIR(about.stx_mode) && (about.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0;
+  if (::statx(AT_FDCWD, disk.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &about) != 0)
+    return system_failure("cannot look at", disk.string());
+  return S_ISDIR(about.stx_mode) && (about.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0;
 }
 
 Expected<> copy_atomically(const fs::path& disk, const fs::path& target, DiskCall& call) {
@@ -177,11 +179,12 @@ Expected<std::optional<DiskMark>> HostDisks::journal_mark(Bay bay) const {
   return open_disk_files(path(bay)).and_then([](const auto& files) { return read_mark(*files); });
 }
 
-bool HostDisks::has_set_aside() const {
+Expected<bool> HostDisks::has_set_aside() const {
+  const fs::path disks = home_ / "disks";
   try {
-    return !disks_set_aside(home_ / "disks").empty();
-  } catch (const fs::filesystem_error&) {
-    return false;
+    return fs::is_directory(disks) && !disks_set_aside(disks).empty();
+  } catch (const fs::filesystem_error& error) {
+    return failure("cannot look into {}: {}", disks.string(), error.code().message());
   }
 }
 
@@ -194,8 +197,9 @@ Expected<std::size_t> HostDisks::set_aside(Bay bay) const {
     KEELHOLD_TRY(lock);
     const fs::path disk = path(bay);
     fs::permissions(disk, fs::perms::owner_all);
-    const bool is_renamed = can_be_renamed(disk);
-    const auto kept = files_to_keep(disk, fs::space(disk.parent_path()).available, is_renamed);
+    const auto is_renamed = can_be_renamed(disk);
+    KEELHOLD_TRY(is_renamed);
+    const auto kept = files_to_keep(disk, fs::space(disk.parent_path()).available, *is_renamed);
     KEELHOLD_TRY(kept);
     for (const fs::path& file : fs::directory_iterator(disk)) {
       call.on_progress();
@@ -210,9 +214,9 @@ Expected<std::size_t> HostDisks::set_aside(Bay bay) const {
     // A disk that only the warden disputes has no notice yet, and `recover` looks for one.
     const Descriptor notice(
         ::open((disk / fork_notice_name).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-    if (kept->empty() && has_set_aside()) {
+    if (kept->empty() && !disks_set_aside(disk.parent_path()).empty()) {
       // The earlier ones have used up the share.
-    } else if (is_renamed) {
+    } else if (*is_renamed) {
       fs::rename(disk, next_aside_path(disk.parent_path()));
     } else {
       KEELHOLD_TRY(copy_atomically(disk, next_aside_path(disk.parent_path()), call));
@@ -238,11 +242,9 @@ bool HostDisks::is_empty(Bay bay) const {
 
 Expected<Descriptor> HostDisks::claim(Bay bay) const {
   const fs::path disk = path(bay);
+  KEELHOLD_TRY(make_directory_with(disk.parent_path(), disk.filename().native(), fs::file_type::directory));
   std::error_code error;
-  if (fs::create_directories(disk, error)) {
-    KEELHOLD_TRY(sync_directory(disk.parent_path()));
-    KEELHOLD_TRY(sync_directory(home_));
-  }
+  if (fs::create_directory(disk, error)) KEELHOLD_TRY(sync_directory(disk.parent_path()));
   if (error) return failure("cannot make {}: {}", disk.string(), error.message());
   const std::string lock_path = disk.string() + ".lock";
   Descriptor lock(::open(lock_path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));

@@ -30,7 +30,7 @@ class HostDisks {
   // a replica's own kinds of files. All kept disks share half of the room that the host would have without
   // them, and each gets half of what the others have left of that. Returns how many files it dropped.
   Expected<std::size_t> set_aside(Bay bay) const;
-  bool has_set_aside() const;
+  Expected<bool> has_set_aside() const;
 
  private:
   std::filesystem::path home_;

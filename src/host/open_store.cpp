@@ -2,8 +2,10 @@
 
 #include <csignal>
 
+#include "history/watched_reader.hpp"
 #include "host/sandbox.hpp"
 #include "os/threads.hpp"
+#include "os/whole_directory.hpp"
 #include "vault/shell/bucket_config.hpp"
 #include "vault/shell/bucket_lanes.hpp"
 #include "vault/shell/directory_store.hpp"
@@ -82,7 +84,7 @@ Expected<std::shared_ptr<StoreReader>> open_existing_store(const std::filesystem
         std::ranges::any_of(std::filesystem::directory_iterator(store), is_foreign))
       return failure("{} is not a store: name the directory that has `segment` in it", store.string());
   }
-  return open_store(store).map([](const OpenStore& open) { return open.reader; });
+  return open_store(store).map([](const OpenStore& open) { return with_retries(open.reader); });
 }
 
 std::filesystem::path store_shown(const std::filesystem::path& store, const std::filesystem::path& home) {
@@ -91,8 +93,9 @@ std::filesystem::path store_shown(const std::filesystem::path& store, const std:
 
 Expected<> prepare_store(const std::filesystem::path& store) {
   if (is_bucket_file(store)) return load_bucket_config(store).map([](const BucketConfig& /*config*/) {});
-  if (std::error_code error; !create_directories(store, error) && error)
-    return failure("cannot make the store {}: {}", store.string(), error.message());
+  const auto made =
+      make_directory_with(store, name_of(ObjectKind::owner), std::filesystem::file_type::directory);
+  if (!made) return failure("cannot make the store {}: {}", store.string(), made.error().message);
   return {};
 }
 

@@ -22,7 +22,8 @@ struct OpenStore {
 // With `sandboxes`, those read, and the caller only writes.
 Expected<OpenStore> open_store(const std::filesystem::path& store, std::size_t sandboxes = 0);
 
-// Fails if the path is neither a bucket's file, a store's directory nor an empty one.
+// Fails if the path is neither a bucket's file, a store's directory nor an empty one. Reads that fail are
+// repeated.
 Expected<std::shared_ptr<StoreReader>> open_existing_store(const std::filesystem::path& store);
 
 // The directory that a sandbox may read: the store itself, or a bucket's stand-in in the agent's home.

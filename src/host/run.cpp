@@ -61,7 +61,7 @@ Expected<Programs> link_programs(const Thresholds& thresholds, const AgentConfig
   auto image = link();
   KEELHOLD_TRY(image);
   if (config.role != Role::vault) return Programs{std::move(*image), {}};
-  if (is_bucket_file(config.store)) KEELHOLD_TRY(prepare_store(store_shown(config.store, home)));
+  if (is_bucket_file(config.store)) KEELHOLD_TRY(open_disk_files(store_shown(config.store, home)));
   auto checker = link();
   KEELHOLD_TRY(checker);
   return Programs{std::move(*image), std::move(*checker)};
@@ -279,7 +279,7 @@ class Host final : public Machine {
         });
   }
 
-  bool has_set_aside() override { return disks_.has_set_aside(); }
+  Expected<bool> has_set_aside() override { return disks_.has_set_aside(); }
 
   Term warden_term() override { return master_.warden().term; }
   WardenRecord saved_record() override { return record_; }
@@ -320,7 +320,7 @@ class Host final : public Machine {
     const bool disk_hangs = DiskCall::hangs();
     if (std::exchange(disk_hung_, disk_hangs) != disk_hangs && disk_hangs)
       loop_.warn("a disk hangs: not reporting until it writes again");
-    if (!warden_ || disk_hangs) return;
+    if (!warden_ || disk_hangs || (witness_ != nullptr && !witness_->can_report())) return;
     for (const BayReport& bay : report.bays) {
       if (store_ && bay.process && bay.process->vault) store_->note_report(*bay.process->vault);
     }
@@ -608,11 +608,10 @@ Expected<> run_agent(const std::filesystem::path& config_file, const std::filesy
   std::optional<WitnessProcess> witness;
   if (config->role != Role::door) {
     // A warden with an old state must hear of these in the first report, before it decides anything.
-    const auto owners = open_disk_files(witness_directory(home)).map([&](const auto& copies) {
+    const auto owners = open_witness_files(home).and_then([&](const auto& copies) {
       return find_copy_owners(*cluster, config->seat, *copies);
     });
-    witness.emplace(loop, program, std::filesystem::absolute(config_file),
-                    owners.value_or(std::vector<CopyOwner>{}));
+    witness.emplace(loop, program, std::filesystem::absolute(config_file), owners);
   }
   Handshaker handshaker;
   Host host(*config, config_file, home, *cluster, std::move(*master), **files, *record,

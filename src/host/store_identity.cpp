@@ -24,10 +24,11 @@ constexpr u64 max_folders_per_look = 64;
 // The newest segments are stored out of order.
 constexpr SegmentNumber end_of_a_folder = 16;
 
-fs::path resolved(const fs::path& path) {
+Expected<fs::path> resolved(const fs::path& path) {
   std::error_code error;
   const fs::path found = fs::weakly_canonical(path, error);
-  return error ? path : found;
+  if (error) return unreadable(failure("cannot follow {}: {}", path.string(), error.message()));
+  return found;
 }
 
 // Before the call, so that nothing lands in a mount point, and after it, since a claim rests on the result.
@@ -128,7 +129,9 @@ Expected<> StoreIdentity::update_record(const std::optional<Record>& known, Segm
   const auto volume = mount_point_of(store_);
   KEELHOLD_TRY(volume);
   const bool has_volume = !is_bucket_file(store_) && mount_point_of(home_) != *volume;
-  const Record record{resolved(store_), has_volume ? *volume : fs::path(), end};
+  const auto store = resolved(store_);
+  KEELHOLD_TRY(store);
+  const Record record{*store, has_volume ? *volume : fs::path(), end};
   if (known == record) return {};
   std::ostringstream lines;
   lines << record.store << '\n' << record.volume << '\n' << record.end << '\n';
@@ -137,7 +140,9 @@ Expected<> StoreIdentity::update_record(const std::optional<Record>& known, Segm
 
 Expected<> StoreIdentity::check_present(const std::optional<Record>& known) const {
   if (is_bucket_file(store_)) return {};
-  if (!known || known->store != resolved(store_))
+  const auto store = resolved(store_);
+  KEELHOLD_TRY(store);
+  if (!known || known->store != *store)
     return check_no_volume_is_due(store_).and_then([&] { return prepare_store(store_); });
   if (!known->volume.empty()) KEELHOLD_TRY(check_still_mounted(known->volume, record_file()));
   if (const auto found = storage_at(store_); found || is_unreadable(found)) return {};
@@ -202,12 +207,12 @@ Expected<AdoptedStore> StoreIdentity::examine(const std::optional<Record>& known
   const Expected<bool> has_segments = is_filled ? true : has_a_segment(reader);
   KEELHOLD_TRY(has_segments);
 
+  std::set<ObjectId> owners;
+  KEELHOLD_TRY(reader.list(ObjectKind::owner, 0, [&](const ObjectId& id) {
+    owners.insert(id);
+    return owners.size() < max_owners;
+  }));
   if (marks->empty()) {
-    std::set<ObjectId> owners;
-    KEELHOLD_TRY(reader.list(ObjectKind::owner, 0, [&](const ObjectId& id) {
-      owners.insert(id);
-      return owners.size() < max_owners;
-    }));
     // A host that shares the store may have marked it just now, and begun to fill it.
     const bool is_own = owners.contains(owner_mark(cluster_, seat_).id);
     if (!owners.empty() && !is_own && !(parent_ && owners.contains(owner_mark(*parent_, seat_).id))) {
@@ -226,6 +231,13 @@ Expected<AdoptedStore> StoreIdentity::examine(const std::optional<Record>& known
     written = update_record(known, is_filled ? *end : seen_end);
   if (written && !is_bucket_file(store_) && ::access(store_.c_str(), W_OK) != 0)
     written = system_failure("cannot write to", store_.native());
+  // Two seats that start together can both mark it. No mark can be removed, so the lower seat keeps the
+  // store. The other does not refuse it, or a thief of a bucket's key could hide the bucket with one mark.
+  for (const ObjectId& owner : owners) {
+    if (owner.root == cluster_ && owner.node.number < seat_)
+      written = failure("seat {} uses {} too: give this seat a store of its own", owner.node.number,
+                        store_.string());
+  }
   const StoreContents unfilled = *has_segments ? StoreContents::partial : StoreContents::empty;
   return AdoptedStore{place_, is_filled ? StoreContents::filled : unfilled,
                       (marks->empty() && known) || is_old_copy, written ? "" : written.error().message,

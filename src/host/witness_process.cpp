@@ -48,6 +48,7 @@ Expected<> WitnessProcess::start() {
                            [this] { on_ended(describe_exit(running_->handle.reap())); });
   const auto on_report = [this](FromWitnessProcess said) {
     report_ = std::move(said.report);
+    knows_owners_ = true;
     running_->flooded_from = said.flooded_from;
     last_end_.clear();
     failures_ = 0;

@@ -14,13 +14,16 @@ class WitnessProcess {
  public:
   // `config` is the agent's own file. `owners` are of the copies on the disk, for until the witness reports.
   WitnessProcess(LogicLoop& loop, std::filesystem::path program, std::filesystem::path config,
-                 std::vector<CopyOwner> owners)
+                 const Expected<std::vector<CopyOwner>>& owners)
       : loop_(loop),
         program_(std::move(program)),
         config_(std::move(config)),
-        report_{.owners = std::move(owners)} {}
+        report_{.owners = owners.value_or(std::vector<CopyOwner>{})},
+        knows_owners_(owners.has_value()) {}
 
   Time poll();
+  // Not while copies that could not be read would pass for none, with a witness that seems well.
+  bool can_report() const { return knows_owners_ || !report().trouble.empty(); }
   WitnessReport report() const;
   std::optional<IpAddress> flooded_from() const { return running_ ? running_->flooded_from : std::nullopt; }
 
@@ -42,6 +45,7 @@ class WitnessProcess {
   const std::filesystem::path config_;
   std::unique_ptr<Running> running_;
   WitnessReport report_;
+  bool knows_owners_;
   std::string last_end_;
   u32 failures_ = 0;  // processes in a row that never reported
   Time heard_ = loop_.now();

@@ -54,10 +54,13 @@ Expected<> format_founding_copy(const Cluster& cluster, Seat seat, Files& files,
   return CopyFiles(files, 0).begin_list(encode(Whole{cluster.id(), seat, owner}));
 }
 
-std::vector<FoundCopy> find_copies(const Cluster& cluster, Seat seat, Files& files) {
+Expected<std::vector<FoundCopy>> find_copies(const Cluster& cluster, Seat seat, Files& files) {
+  const auto slots = CopyFiles::slots(files);
+  KEELHOLD_TRY(slots);
   std::vector<FoundCopy> found;
-  for (const std::size_t slot : CopyFiles::slots(files).value_or(std::vector<std::size_t>{})) {
+  for (const std::size_t slot : *slots) {
     auto copy = CopyFiles::read(files, slot);
+    if (is_unreadable(copy) && !is_from_other_release(copy)) return tl::unexpected(copy.error());
     if (!copy) continue;
     std::vector<Bytes> pieces = copy->take_records();
     auto whole = whole_in(pieces, cluster, seat).value_or(std::nullopt);
@@ -68,9 +71,11 @@ std::vector<FoundCopy> find_copies(const Cluster& cluster, Seat seat, Files& fil
   return found;
 }
 
-std::vector<CopyOwner> find_copy_owners(const Cluster& cluster, Seat seat, Files& files) {
+Expected<std::vector<CopyOwner>> find_copy_owners(const Cluster& cluster, Seat seat, Files& files) {
+  auto copies = find_copies(cluster, seat, files);
+  KEELHOLD_TRY(copies);
   std::vector<CopyOwner> owners;
-  for (FoundCopy& copy : find_copies(cluster, seat, files)) owners.push_back(std::move(copy.owner));
+  for (FoundCopy& copy : *copies) owners.push_back(std::move(copy.owner));
   return latest_of(std::move(owners));
 }
 

@@ -99,8 +99,8 @@ struct FoundCopy {
 };
 
 // Changes nothing, and leaves out what is damaged or unreadable.
-std::vector<FoundCopy> find_copies(const Cluster& cluster, Seat seat, Files& files);
+Expected<std::vector<FoundCopy>> find_copies(const Cluster& cluster, Seat seat, Files& files);
 // As a witness on these files would report them.
-std::vector<CopyOwner> find_copy_owners(const Cluster& cluster, Seat seat, Files& files);
+Expected<std::vector<CopyOwner>> find_copy_owners(const Cluster& cluster, Seat seat, Files& files);
 
 }  // namespace keelhold

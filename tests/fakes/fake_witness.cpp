@@ -47,7 +47,7 @@ WitnessReport FakeWitness::report() const {
   if (is_up()) return witness_->report();
   MemoryFiles copy;
   copy.copy_from(files);
-  return {"it is down", find_copy_owners(cluster_, seat_, copy)};
+  return {"it is down", find_copy_owners(cluster_, seat_, copy).value()};
 }
 
 void FakeWitness::accept(const std::shared_ptr<WitnessWire>& wire, const PublicKey& key,

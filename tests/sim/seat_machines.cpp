@@ -210,7 +210,8 @@ bool SeatMachines::lacks_copies() const {
 std::size_t SeatMachines::copies() const {
   const Incarnation voter = incumbent().value().disk().last_lease.value().terms.incarnation;
   return std::ranges::count_if(witnesses(), [&](Host* host) {
-    const auto owners = find_copy_owners(stage_.cluster(), seat(), host->witness().files);
+    const auto owners =
+        find_copy_owners(stage_.cluster(), seat(), host->witness().files).value_or(std::vector<CopyOwner>{});
     return !host->is_kept_down() && std::ranges::any_of(owners, [&](const CopyOwner& owner) {
       return owner.voter.incarnation == voter;
     });

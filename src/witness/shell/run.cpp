@@ -16,11 +16,13 @@
 #include "os/seal.hpp"
 #include "os/storage_identity.hpp"
 #include "os/threads.hpp"
+#include "os/whole_directory.hpp"
 #include "witness/witness.hpp"
 
 namespace keelhold {
 namespace {
 
+constexpr const char* lock_name = "lock";
 constexpr Duration report_beat = 250ms;
 constexpr FrameLimits replica_limits{.frame_bytes = WitnessLimits::message_bytes,
                                      .send_queue_bytes = 4 * kib};
@@ -102,6 +104,11 @@ Expected<> pin_volume(const std::filesystem::path& home) {
 
 }  // namespace
 
+Expected<std::unique_ptr<Files>> open_witness_files(const std::filesystem::path& home) {
+  KEELHOLD_TRY(make_directory_with(witness_directory(home), lock_name, std::filesystem::file_type::regular));
+  return open_disk_files(witness_directory(home));
+}
+
 Expected<> run_witness(const WitnessConfig& config) {
   ::prctl(PR_SET_NAME, "keelhold");
   std::signal(SIGPIPE, SIG_IGN);
@@ -114,13 +121,13 @@ Expected<> run_witness(const WitnessConfig& config) {
   KEELHOLD_TRY(key);
   KEELHOLD_TRY(pin_volume(config.home));
   const std::filesystem::path directory = witness_directory(config.home);
-  const auto files = open_disk_files(directory);
+  const auto files = open_witness_files(config.home);
   KEELHOLD_TRY(files);
   const auto storage = storage_at(directory);
   KEELHOLD_TRY(storage);
   // The volume may have come or gone in between.
   KEELHOLD_TRY(pin_volume(config.home));
-  const auto lock = take_process_lock(directory / "lock");
+  const auto lock = take_process_lock(directory / lock_name);
   KEELHOLD_TRY(lock);
 
   LogicLoop loop(LogSource{"witness", {{"seat", config.seat}, {"host", config.host}}}, 1);

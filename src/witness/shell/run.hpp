@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/files.hpp"
 #include "protocol/genesis.hpp"
 #include "protocol/witness_messages.hpp"
 
@@ -25,6 +26,9 @@ struct FromWitnessProcess {
 inline std::filesystem::path witness_directory(const std::filesystem::path& home) {
   return home / "witness";
 }
+
+// Makes that directory, if it is missing.
+Expected<std::unique_ptr<Files>> open_witness_files(const std::filesystem::path& home);
 
 // Writes its reports to standard output, and serves until standard input closes.
 Expected<> run_witness(const WitnessConfig& config);

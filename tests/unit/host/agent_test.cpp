@@ -26,7 +26,7 @@ struct Agents : testing::Test, Machine {
   void kill(Bay /*bay*/) override { acts.emplace_back("kill"); }
   Expected<bool> has_fork_notice(Bay /*bay*/) override { return false; }
   void set_aside(Bay /*bay*/) override {}
-  bool has_set_aside() override { return false; }
+  Expected<bool> has_set_aside() override { return keeps_a_disk; }
   void wipe(Bay /*bay*/) override { acts.emplace_back("wipe"); }
   Term warden_term() override { return 0; }
   WardenRecord saved_record() override { return {.generation = saved_generation}; }
@@ -34,6 +34,7 @@ struct Agents : testing::Test, Machine {
   WitnessReport witness_report() override { return {}; }
   void report_to_warden(const AgentReport& report) override {
     if (!report.bays.empty()) bay = report.bays.front();
+    says_it_keeps_a_disk = report.has_set_aside;
     ++reports;
   }
 
@@ -71,6 +72,8 @@ struct Agents : testing::Test, Machine {
   Acts acts;
   bool is_linked = true;
   bool is_disk_empty = true;
+  Expected<bool> keeps_a_disk = false;
+  std::optional<bool> says_it_keeps_a_disk;
   std::vector<u64> records;  // the generations that it was asked to save
   BayReport bay;
   int reports = 0;
@@ -85,6 +88,19 @@ TEST_F(Agents, GoOnReportingWhileAProgramIsLinked) {
   EXPECT_TRUE(bay.busy);
   is_linked = true;
   EXPECT_EQ(after(), Acts{"start"});
+}
+
+TEST_F(Agents, TakeNoFailedLookForAHostThatKeepsNoDisk) {
+  const auto report_after = [&](Expected<bool> look) {
+    keeps_a_disk = std::move(look);
+    after();
+    return says_it_keeps_a_disk;
+  };
+  EXPECT_EQ(report_after(failure("no luck")), std::nullopt);
+  for (const bool is_kept : {true, false, true}) {
+    EXPECT_EQ(report_after(is_kept), is_kept);
+    EXPECT_EQ(report_after(failure("no luck")), is_kept);
+  }
 }
 
 TEST_F(Agents, FallSilentWhileAKilledProcessDoesNotEnd) {

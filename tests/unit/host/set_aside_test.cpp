@@ -41,12 +41,19 @@ TEST_F(SetAside, AReplicasFilesAreKeptAndItsBayIsFreed) {
   EXPECT_EQ(disks.has_fork_notice(0), false);
   write({"fork"});
   EXPECT_EQ(disks.has_fork_notice(0), true);
-  EXPECT_FALSE(disks.has_set_aside());
+  EXPECT_FALSE(disks.has_set_aside().value());
   EXPECT_EQ(disks.set_aside(0), 0U);
   EXPECT_THAT(kept(), UnorderedElementsAre("fork", "lease", log, checkpoint));
-  EXPECT_TRUE(disks.has_set_aside());
+  EXPECT_TRUE(disks.has_set_aside().value());
   EXPECT_TRUE(disks.is_empty(0));
   EXPECT_EQ(disks.has_fork_notice(0), false);
+}
+
+TEST_F(SetAside, AFolderThatCannotBeReadMayKeepOne) {
+  const Scratch other;
+  EXPECT_EQ(HostDisks(other.path).has_set_aside(), false);
+  fs::create_directory_symlink("disks", other.path / "disks");
+  EXPECT_FALSE(HostDisks(other.path).has_set_aside().has_value());
 }
 
 TEST_F(SetAside, ABayThatLiesElsewhereIsCopiedAndStaysWhereItIs) {
@@ -88,7 +95,7 @@ TEST_F(SetAside, LaterDisksAreKeptBesideTheFirstInWhatItLeaves) {
   EXPECT_TRUE(fs::exists(disks_folder / "set-aside" / checkpoint));
   EXPECT_TRUE(fs::exists(disks_folder / "set-aside-2" / log));
   fs::remove_all(disks_folder / "set-aside");
-  EXPECT_TRUE(disks.has_set_aside());
+  EXPECT_TRUE(disks.has_set_aside().value());
 }
 
 TEST_F(SetAside, AnIntrudersMarkThatIsNoneHoldsUpNoWipe) {

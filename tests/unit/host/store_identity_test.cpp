@@ -38,6 +38,15 @@ TEST_F(StoreIdentities, AUsedStoreIsNotMadeAnew) {
   EXPECT_TRUE(adopt().value().is_replacement);
 }
 
+TEST_F(StoreIdentities, OfTwoSeatsThatMarkedOneStoreTogetherTheHigherIsToldToMove) {
+  EXPECT_EQ(adopt().value().trouble, "");
+  put(owner_mark(test.cluster().id(), 2));
+  put(owner_mark(Digest{1}, 0));
+  EXPECT_EQ(adopt().value().trouble, "");
+  config.seat = 2;
+  EXPECT_THAT(adopt().value().trouble, HasSubstr("seat 1 uses"));
+}
+
 TEST_F(StoreIdentities, ANewStoreIsNotFilledUntilItIsMarkedSo) {
   StoreIdentity identity(test.cluster(), config, home);
   EXPECT_EQ(identity.adopt().value().contents, StoreContents::empty);

@@ -65,7 +65,7 @@ class RigHost final : public Machine {
     return disks.contains(bay) ? disks.at(bay).mark : std::nullopt;
   }
   void set_aside(Bay bay) override;
-  bool has_set_aside() override { return aside.has_value(); }
+  Expected<bool> has_set_aside() override { return aside.has_value(); }
   Term warden_term() override { return term_; }
   WardenRecord saved_record() override { return record_; }
   void save_record(const WardenRecord& record) override;

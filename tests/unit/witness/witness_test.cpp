@@ -174,7 +174,7 @@ TEST_F(OneWitness, KeepsEachBaysCopyUntilALaterIncarnationIsThere) {
   EXPECT_TRUE(closed.contains(call(1)));
   for (const u8 incarnation : {2, 3, 4}) EXPECT_EQ(shown_to(call(incarnation)), Pieces{{incarnation}});
   EXPECT_EQ(witness->report().owners.front().lease, lease_of(4));
-  EXPECT_EQ(find_copy_owners(keys.cluster(), own_seat, files).size(), 3U);
+  EXPECT_EQ(find_copy_owners(keys.cluster(), own_seat, files)->size(), 3U);
 }
 
 TEST_F(OneWitness, ShowsALaterIncarnationNothingThatItsPredecessorWasStillWriting) {
