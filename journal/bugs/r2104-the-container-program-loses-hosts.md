@@ -13,4 +13,4 @@ Each file is written beside its place, and every folder is synced. The recycler 
 
 `sync -f` would be shorter. But it writes back the whole file system, and under `up` every replica's log is on that.
 
-**Test.** `test_container_program.py` runs as another user from a closed directory, with the home a link to its own file system. It kills the program before each command, and cuts the power.
+**Test.** `test_container_program.py` runs as another user from a closed directory, with the home a link to its own file system. It kills the program before each command. It cuts the power after the last and after every sixteenth, and in the soak after each.

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from harness import KEELHOLD, PATIENCE_S
+from harness.drive import Drive
 from harness.machines import admin
 
 USER = 65534
@@ -14,22 +15,22 @@ FILES = {"genesis": "the genesis file", "images/list": "a list", f"hosts/{NAME}/
 
 
 class Machine:
-    """The home is a link to `volume`."""
+    """The home is a link to a volume of its own."""
 
-    def __init__(self, scratch, volume):
-        self.scratch, self.volume, self.root = scratch, volume, scratch / "root"
+    def __init__(self, scratch, drive):
+        self.scratch, self.drive, self.volume, self.root = scratch, drive, drive.root, scratch / "root"
         scratch.chmod(0o755)
-        for folder in scratch / "bin", self.root / "hosts", volume:
+        for folder in scratch / "bin", self.root / "hosts":
             folder.mkdir(parents=True, exist_ok=True)
         (scratch / "closed").mkdir(0o700)
-        (self.root / "hosts" / NAME).symlink_to(volume)
+        (self.root / "hosts" / NAME).symlink_to(self.volume)
         for name, text in FILES.items():
             (scratch / "files" / name).parent.mkdir(parents=True, exist_ok=True)
             (scratch / "files" / name).write_text(text)
         # The checkout may be closed to other users.
         subprocess.run(["mount", "--bind", KEELHOLD.parent, scratch / "bin"], check=True)
         subprocess.run(["chown", "-R", str(USER), self.root], check=True)
-        os.chown(volume, USER, USER)
+        os.chown(self.volume, USER, USER)
 
     def as_user(self, *words, **environment):
         command = ["setpriv", "--reuid", USER, "--regid", USER, "--clear-groups", *words]
@@ -56,13 +57,21 @@ class Machine:
 
 
 @pytest.fixture
-def machine(scratch, drive):
-    made = Machine(scratch, drive.root)
-    yield made
-    subprocess.run(["umount", scratch / "bin"], check=True)
+def machine(scratch, mounts):
+    """In memory, since its thousand syncs would wait for every other test's writes."""
+    subprocess.run(["mount", "-t", "tmpfs", "none", scratch], check=True)
+    try:
+        drive = Drive(scratch, 64 << 20)
+        if not drive.mount():
+            pytest.skip("needs the right to mount a loop device")
+        yield Machine(scratch, drive)
+    finally:
+        subprocess.run(["umount", "--lazy", scratch], check=True)
 
 
-def test_a_host_has_a_key_only_while_it_is_whole_wherever_the_power_fails(machine, drive):
+# Mounting is slow beside other tests' sandboxes.
+@pytest.mark.parametrize("steps_per_cut", [16, pytest.param(1, marks=pytest.mark.soak)])
+def test_a_host_has_a_key_only_while_it_is_whole_wherever_it_is_killed_or_the_power_fails(machine, steps_per_cut):
     counter, trap = machine.root / "steps", machine.scratch / "trap"
     assert machine.replace().returncode == 0
     for step in itertools.count(1):
@@ -73,7 +82,8 @@ def test_a_host_has_a_key_only_while_it_is_whole_wherever_the_power_fails(machin
         # Before each command, in subshells too. The program has a process group of its own.
         trap.write_text(f"set -T; trap 'echo >>{counter}; mapfile steps <{counter}; (( ${{#steps[@]}} < {step} )) || kill -KILL 0' DEBUG")
         done = machine.replace(BASH_ENV=trap)
-        drive.cut_power()
+        if done.returncode == 0 or step % steps_per_cut == 0:
+            machine.drive.cut_power()
         if done.returncode == 0:
             break
         assert done.returncode == -9, done.stderr
