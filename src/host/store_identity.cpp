@@ -26,7 +26,7 @@ constexpr SegmentNumber end_of_a_folder = 16;
 
 Expected<fs::path> resolved(const fs::path& path) {
   std::error_code error;
-  const fs::path found = fs::weakly_canonical(path, error);
+  fs::path found = fs::weakly_canonical(path, error);
   if (error) return unreadable(failure("cannot follow {}: {}", path.string(), error.message()));
   return found;
 }
