@@ -21,7 +21,7 @@ When six tests of buckets ran at once on those cores, radosgw itself timed out. 
 CI spreads them out, and keeps about half of its cores idle. We changed none of them, so they can still fail on a starved machine.
 
 `test_two_seats_of_four_are_lost_and_then_three` failed once, on a full machine. Its kill fell between an agent's making a host's first `disks` folder and putting anything in it, and `recover` then took the empty folder for a volume that is not mounted.
-That refusal is safe and says what to do, but it is false, so the test stays as it is. The agent should make the folder under another name, and rename it once it has its lock file. That is not done.
+That refusal is safe and says what to do, but it is false, so the test stays as it is. The agent should make the folder under another name, and rename it once it has its lock file. It [now does](bugs/r2100-a-kill-leaves-an-empty-folder.md).
 
 ## What we rejected
 | Option | Why not |
