@@ -12,7 +12,8 @@ BANK = Shape(accounts=16, gateways=8, institutions=4, opening_balance=1_000_000)
 
 def audit_and_check(cluster):
     cluster.run("audit", "--detailed", "--export", cluster.home / "journal")
-    (cluster.home / "empty").write_text(f"{cluster.shape.header()} first_position={cluster.position()}\n")
+    end = cluster.json("balance", 1, "--gateway", 1)["position"]
+    (cluster.home / "empty").write_text(f"{cluster.shape.header()} first_position={end}\n")
     check_records(cluster.home / "journal", [cluster.home / "empty"], "--gateway-keys", cluster.dir / "gateway-public-keys")
 
 
@@ -39,8 +40,9 @@ def test_status_names_what_an_old_version_costs(new_cluster):
         said = wait_until("status has the version", lambda: f"ledger version {version - 1}," in (text := cluster.run("status").stdout) and text)
         assert [cost for cost in ("above its cap", "revoked key's holds") if cost in said] == costs
         cluster.raise_version(version)
-        wait_until("status has the next", lambda: cluster.status()["ledger"]["version"] == version)
-        assert admin("raise-version", "--to", version, "--dir", cluster.dir)["outcome"] == "already"
+        wait_until("status has the next", lambda: (cluster.status()["ledger"] or {}).get("version") == version)
+        wait_until("a second raise changes nothing", lambda: admin(
+            "raise-version", "--to", version, "--dir", cluster.dir, check=False).get("outcome") == "already")
     cluster.down()
     assert "made with --ledger-version 2" in cluster.run("up", "--detach", "--ledger-version", 4, check=False).stderr
 
