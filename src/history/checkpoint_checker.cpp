@@ -65,7 +65,7 @@ OfferResult CheckpointChecker::admit_piece(ByteView bytes) {
   if (next_piece_ == pieces.size() || sha256({bytes}) != pieces[next_piece_])
     return {Status::refused, "that is not the next piece"};
   const WriteResult written = store_and_read_back(admitted_.piece(next_piece_), bytes, writer_, reader_);
-  if (written.is_stored()) ++next_piece_;
+  if (written.is_stored() && ++next_piece_ == pieces.size()) finished_slot_ = admitted_.slot;
   return result_of(written);
 }
 
