@@ -38,6 +38,18 @@ std::optional<GatewayId> gateway_set_by(const Entry& entry) {
   return std::nullopt;
 }
 
+// Null unless the entry names a key's rights.
+const tail::Admission* narrowing_in(const Entry& entry) {
+  const auto* admission = std::get_if<tail::Admission>(&entry.tail);
+  return entry.verdict == Verdict::ok && admission != nullptr && admission->rights ? admission : nullptr;
+}
+
+// Of an entry that admits or revokes a gateway. Nothing if it revokes it.
+std::optional<PublicKey> key_left_by(const Entry& entry) {
+  const auto* admission = std::get_if<tail::Admission>(&entry.tail);
+  return admission != nullptr ? std::optional(admission->key) : std::nullopt;
+}
+
 const OperatorResult& result_in(const Answer& answer) {
   return std::get<OperatorResult>(answer.result.body);
 }
@@ -151,6 +163,32 @@ Expected<std::optional<WindowStatement>> OperatorDesk::window(WindowNumber windo
     members.insert(members.end(), report->totals.begin(), report->totals.end());
     if (members.size() >= report->members) return WindowStatement{WindowState::open, std::move(members)};
   }
+}
+
+Expected<std::optional<Position>> OperatorDesk::closing_of(WindowNumber window) {
+  const auto read_report = read<WindowReport>(ShowWindow{window, beyond_all_members});
+  KEELHOLD_TRY(read_report);
+  const std::optional<WindowReport>& report = *read_report;
+  if (!report || report->state == WindowState::open) return std::nullopt;
+  return report->first_entry + report->members;
+}
+
+Expected<std::optional<KeyRights>> OperatorDesk::rights_named_for(const PublicKey& key, u64 max_entries) {
+  // No key has any under version 2, which also lacks this read.
+  const auto answer = send_as_clerk(ShowMembers{beyond_all_members});
+  KEELHOLD_TRY(answer);
+  if (!report_in<MembersReport>(*answer)) return std::nullopt;
+  const BlockHeader header = answer->attested->header;
+  const u64 width = slice_entries(cluster_);
+  for (Position end = header.journal_size; end > 0 && header.journal_size - end < max_entries;) {
+    end = (end - 1) / width * width;
+    const auto entries = read_slice(end, header);
+    KEELHOLD_TRY(entries);
+    for (auto entry = entries->rbegin(); entry != entries->rend(); ++entry) {
+      if (const auto* named = narrowing_in(*entry); named != nullptr && named->key == key) return named->rights;
+    }
+  }
+  return std::nullopt;
 }
 
 Expected<std::vector<MemberTotals>> OperatorDesk::read_totals(const WindowReport& closed,
@@ -286,6 +324,7 @@ Expected<Answer> OperatorDesk::send(Request request) {
 Expected<OrderOutcome> OperatorDesk::look_up(const NumberedCommand& command, const BlockHeader& header) {
   const u64 width = slice_entries(cluster_);
   std::map<GatewayId, Entry> last_set;
+  std::map<PublicKey, Entry> last_narrowed;
   std::map<std::optional<MemberId>, Entry> last_status;
   for (Position position = header.journal_size; position > 0;) {
     auto entries = read_slice((position - 1) / width * width, header);
@@ -295,6 +334,8 @@ Expected<OrderOutcome> OperatorDesk::look_up(const NumberedCommand& command, con
       --position;
       const auto gateway = gateway_set_by(entry);
       if (gateway) last_set.try_emplace(*gateway, entry);
+      const tail::Admission* narrowing = narrowing_in(entry);
+      if (narrowing != nullptr) last_narrowed.try_emplace(narrowing->key, entry);
       if (sets_member_status(entry)) last_status.try_emplace(entry.first_member, entry);
       if (serial_of(entry) != command.serial) continue;
       if (!records(entry, command)) return order_outcome::SerialTaken{};
@@ -305,7 +346,11 @@ Expected<OrderOutcome> OperatorDesk::look_up(const NumberedCommand& command, con
                                        entry.time};
       if (sets_member_status(entry) && last_status.at(entry.first_member).type() == EntryType::suspension)
         executed.undone_by = last_status.at(entry.first_member);
-      if (gateway && !records(last_set.at(*gateway), command)) executed.undone_by = last_set.at(*gateway);
+      // Rights belong to the key, whichever gateway an order names.
+      if (narrowing != nullptr && narrowing_in(last_narrowed.at(narrowing->key))->rights != narrowing->rights)
+        executed.undone_by = last_narrowed.at(narrowing->key);
+      if (gateway && key_left_by(last_set.at(*gateway)) != key_left_by(entry))
+        executed.undone_by = last_set.at(*gateway);
       return executed;
     }
   }

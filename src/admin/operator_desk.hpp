@@ -33,8 +33,8 @@ struct Executed {
   OperatorResult result;  // its verdict is ok or invalid
   // When an earlier copy of the order got that verdict, if this one did not.
   std::optional<Time> earlier;
-  // A later order that has left the same gateway otherwise than this admission or revocation did, or has
-  // suspended the member that this resumed.
+  // A later order that has left the same gateway otherwise than this admission or revocation did, has
+  // changed the rights that this gave to a key, or has suspended the member that this resumed.
   std::optional<Entry> undone_by;
 };
 
@@ -76,6 +76,11 @@ class OperatorDesk {
   Expected<std::optional<std::vector<MemberFigures>>> members();
   // An open window takes one read for each WindowReport::max_totals members, and may change between them.
   Expected<std::optional<WindowStatement>> window(WindowNumber window);
+  // The position of its `window_closed` entry. Unlike window(), it needs no history.
+  Expected<std::optional<Position>> closing_of(WindowNumber window);
+  // What the latest order that named this key's rights gave it, if that is among the journal's last
+  // `max_entries`.
+  Expected<std::optional<KeyRights>> rights_named_for(const PublicKey& key, u64 max_entries);
   // The journal's size at the last of those reads.
   Position read_at() const { return read_at_; }
   bool has_timed_out() const { return has_timed_out_; }

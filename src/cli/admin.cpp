@@ -134,8 +134,10 @@ Action submit_command(CLI::App& command) {
   add_clerk_options(command, *options);
   add_ignored_seats(command, options->ignored_seats);
   return [file, options](Output& output) {
-    return load_motion(*file).and_then(
-        [&](const Motion& motion) { return submit(motion, *options, "submitting the same file", output); });
+    const auto submit_it = [&](const Motion& motion) {
+      return submit(motion, *options, "submitting the same file", output);
+    };
+    return with_outcome(load_motion(*file).and_then(submit_it), output);
   };
 }
 

@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "cli/admin_advice.hpp"
 #include "cli/options.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/plain_words.hpp"
@@ -11,20 +12,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::string to_ask_again(const Motion& motion, const DraftOptions& options) {
-  const NumberedMotion* order = motion.numbered();
-  if (order == nullptr) return "";
-  if (options.is_withdrawal) return "running this again";
-  const auto reference = [](const auto& action) -> std::string {
-    if constexpr (requires { action.reference; }) return " --reference " + to_hex(action.reference);
-    if constexpr (requires { action.not_before; }) return " --not-before " + format_time(action.not_before);
-    if constexpr (requires { action.suspension; }) return fmt::format(" --suspension {}", action.suspension);
-    if constexpr (requires { action.stop; })
-      return action.stop == no_position ? " --stop none" : fmt::format(" --stop {}", action.stop);
-    if constexpr (requires { action.key; }) return " --stop none";
-    return "";
-  };
-  return fmt::format("adding --serial {}{}", order->serial, std::visit(reference, order->action));
+// No flags make a delegation again, since its number and its changes go by the one in force. So it is kept.
+Expected<std::string> advice_for(const Motion& motion, const CLI::App& command,
+                                 const ClusterDirectory& directory) {
+  if (const NumberedMotion* order = motion.numbered()) return to_ask_again(*order, command);
+  const auto* delegation = std::get_if<Delegation>(&motion.matter);
+  if (delegation == nullptr) return "";
+  const fs::path file = directory.root() / fmt::format("delegation-{}-{:.8}.motion", delegation->number,
+                                                       to_hex(motion.subject()));
+  KEELHOLD_TRY(store_motion(motion, file));
+  return fmt::format("giving {} to `keelhold admin submit`", file.string());
 }
 
 // Under the delegation that the cluster has shown meanwhile. A draft that asks it nothing goes by the
@@ -47,7 +44,7 @@ Expected<> propose(const Cluster& cluster, const Draft<Motion>& draft, const Dra
   return {};
 }
 
-Expected<> run(const Draft<Motion>& draft, DraftOptions options, Output& output) {
+Expected<> run(const CLI::App& command, const Draft<Motion>& draft, DraftOptions options, Output& output) {
   const ClusterDirectory directory(options.directory);
   const auto cluster = directory.load_cluster_with_hosts();
   KEELHOLD_TRY(cluster);
@@ -66,18 +63,17 @@ Expected<> run(const Draft<Motion>& draft, DraftOptions options, Output& output)
   const auto keys = load_quorum_of_keys(*cluster, directory, signing, motion->under());
   KEELHOLD_TRY(keys);
   motion->sign(*keys);
-  const std::string advice = to_ask_again(*motion, options);
+  const auto advice = advice_for(*motion, command, directory);
+  KEELHOLD_TRY(advice);
   // No file has this order, and the JSON comes too late for a command that is killed.
-  if (output.as_json && !advice.empty())
-    std::cerr << fmt::format("If this is interrupted, ask again by {}.\n", advice);
-  return submit(*motion, options, advice, output);
+  if (output.as_json && !advice->empty())
+    std::cerr << fmt::format("If this is interrupted, ask again by {}.\n", *advice);
+  return submit(*motion, options, *advice, output);
 }
 
 }  // namespace
 
-Action drafting_action(CLI::App& command, Draft<Motion> draft) {
-  auto options = std::make_shared<DraftOptions>();
-  options->is_withdrawal = command.get_name() == "withdraw";
+Action drafting_action(CLI::App& command, Draft<Motion> draft, std::shared_ptr<DraftOptions> options) {
   add_directory(command, options->directory);
   command.add_option("--propose", options->motion_file,
                      "Only write the motion to this file, for the operators to sign");
@@ -85,14 +81,18 @@ Action drafting_action(CLI::App& command, Draft<Motion> draft) {
                      "An operator's key file, to sign and submit at once (those in the directory); with "
                      "--propose, the clerk's");
   command.add_option("--timeout", options->timeout_s, "Seconds to wait for an answer")->capture_default_str();
-  return [options, draft = std::move(draft)](Output& output) { return run(draft, *options, output); };
+  return [&command, options, draft = std::move(draft)](Output& output) {
+    const Expected<> done = run(command, draft, *options, output);
+    return options->motion_file.empty() ? with_outcome(done, output) : done;
+  };
 }
 
-Action motion_action(CLI::App& command, Draft<Matter> draft) {
-  return drafting_action(command, [draft = std::move(draft)](const Cluster& cluster,
-                                                             const DraftOptions& options, Output& output) {
-    return motion_for(cluster, draft(cluster, options, output));
-  });
+Action motion_action(CLI::App& command, Draft<Matter> draft, std::shared_ptr<DraftOptions> options) {
+  const auto in_motion = [draft = std::move(draft)](const Cluster& cluster, const DraftOptions& given,
+                                                    Output& output) {
+    return motion_for(cluster, draft(cluster, given, output));
+  };
+  return drafting_action(command, in_motion, std::move(options));
 }
 
 Expected<Motion> motion_for(const Cluster& cluster, const Expected<Matter>& matter) {
@@ -111,6 +111,23 @@ PublicKey parse_public_key(const std::string& option, const std::string& text) {
 CLI::Option* add_public_key(CLI::App& command, PublicKey& key, const std::string& description) {
   const auto parse = [&key](const std::string& text) { key = parse_public_key("--public-key", text); };
   return command.add_option_function<std::string>("--public-key", parse, description)->type_name("HEX");
+}
+
+void add_rights(CLI::App& command, Narrowing& narrowing) {
+  const auto parse = [&narrowing](const std::string& text) {
+    const auto named = parse_rights(text);
+    if (!named)
+      throw CLI::ValidationError("--rights", "needs some of read, pay, answer and accounts, as in read,pay");
+    if (!named->read)
+      throw CLI::ValidationError("--rights", "needs `read`, which every key has. Only a token can lack it");
+    narrowing.rights = named->writes;
+  };
+  CLI::Option* option = command.add_option_function<std::string>(
+      "--rights", parse,
+      "What the key may do, of read,pay,answer,accounts (default: what it could before, or all)");
+  add_number(command, "--max-paid", narrowing.max_paid,
+             "The most that the key may pay or reserve in one window (default: no limit)")
+      ->needs(option->type_name("LIST"));
 }
 
 void show(const Motion& motion, const Cluster* known, Output& output) {

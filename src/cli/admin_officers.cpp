@@ -2,6 +2,7 @@
 
 #include "cli/options.hpp"
 #include "cluster/plain_words.hpp"
+#include "cluster/withdrawn_numbers.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -77,9 +78,13 @@ Expected<Matter> draft_delegation(const Cluster& cluster, const DraftOptions& op
     KEELHOLD_TRY(noted);
     return changed(staff_under(cluster.genesis(), noted->delegation), changes);
   }
+  const auto withdrawn = load_withdrawn_numbers(cluster, ClusterDirectory(options.directory));
+  KEELHOLD_TRY(withdrawn);
   return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<Matter> {
-    const auto next =
-        read_staff(cluster, desk).and_then([&](const Delegation& staff) { return changed(staff, changes); });
+    const auto next = read_staff(cluster, desk).and_then([&](Delegation staff) {
+      staff.number = std::max(staff.number, withdrawn->delegation);
+      return changed(staff, changes);
+    });
     KEELHOLD_TRY(next);
     const auto members = desk.members();
     KEELHOLD_TRY(members);
@@ -144,8 +149,11 @@ Action show_officers_command(CLI::App& command) {
 }
 
 Expected<> submit_delegation(const Cluster& cluster, const SignedDelegation& next,
-                             const AdminOptions& options, Output& output) {
+                             const AdminOptions& options, std::string_view to_ask_again, Output& output) {
   const Delegation& delegation = next.delegation;
+  output.say("Submitting delegation {}. If this is interrupted, ask again by {}.", delegation.number,
+             to_ask_again);
+  KEELHOLD_TRY(Output::check_written());
   SocketShell shell;
   // With a key that is in force, no flood from strangers can hold it up.
   OperatorDesk desk(cluster, shell, key_to_ask_for_roster(cluster, options),
@@ -154,20 +162,23 @@ Expected<> submit_delegation(const Cluster& cluster, const SignedDelegation& nex
   if (!result) {
     output.json["outcome"] = "unknown";
     return failure(
-        "the outcome is unknown ({}): run the same command again. Doors refuse it if a later one is in "
-        "force, and {}",
-        result.error().message, needs_version_3);
+        "the outcome is unknown ({}). Doors refuse it if a later one is in force, and {}. Otherwise ask again "
+        "by {}",
+        result.error().message, needs_version_3, to_ask_again);
   }
   note_outcome(result->disposition, result->position, output);
   if (result->disposition != Disposition::executed && result->disposition != Disposition::already) {
     return failure(
-        "this delegation is NOT in force, and never will be: another with number {} is. Propose it again",
+        "this delegation is NOT in force, and never will be: another with number {} is. See `keelhold admin "
+        "show-officers`, and propose again whatever is still to change",
         desk.delegation().value_or(Delegation{}).number);
   }
   const ClusterDirectory directory(options.directory);
-  if (const auto noted = note_delegation(directory, next); !noted)
-    return failure("it is in force, but `recover` would not know: {}. Submit it here again",
-                   noted.error().message);
+  if (const auto noted = note_delegation(directory, next); !noted) {
+    output.json["outcome"] = "unknown";
+    return failure("it is in force, but `recover` would not know ({}): ask again by {}", noted.error().message,
+                   to_ask_again);
+  }
   output.say("Delegation {} is in force {} journal position {}.", delegation.number,
              result->disposition == Disposition::executed ? "from" : "already, since before",
              result->position);
@@ -176,6 +187,15 @@ Expected<> submit_delegation(const Cluster& cluster, const SignedDelegation& nex
       "Wrote {}: keep it with the genesis file. Stop orders that were signed in advance are void, so sign "
       "them again.",
       directory.delegation().string());
+  if (const auto withdrawn = load_withdrawn_numbers(cluster, directory);
+      withdrawn && withdrawn->delegation > delegation.number) {
+    const std::string warning = fmt::format(
+        "a withdrawal with number {} was proposed here, and would undo this. Run `keelhold admin delegate` "
+        "with no changes, which makes it void",
+        withdrawn->delegation);
+    output.json["warning"] = warning;
+    output.say("WARNING: {}.", warning);
+  }
   if (const auto clerk = load_single_key(directory.clerk_key());
       clerk && !delegation.names(clerk->public_key()))
     output.say("{} is dismissed: put the new clerk's key in its place.", directory.clerk_key().string());
@@ -190,7 +210,12 @@ Expected<Matter> outbid_delegation(const Cluster& cluster, const DraftOptions& o
     if (*staff == abandoned) return failure("that delegation is in force: use `keelhold admin delegate`");
     if (staff->number >= abandoned.number)
       return failure("that delegation is outdated already, and can do nothing");
-    return changed(*staff, {.number = abandoned.number + 1});
+    if (abandoned.number > staff->number + 1) {
+      KEELHOLD_TRY(
+          note_withdrawn_numbers(cluster, ClusterDirectory(options.directory), {.delegation = abandoned.number}));
+    }
+    // Under a higher number it would also undo a dismissal that takes this one meanwhile.
+    return changed(*staff, {.number = abandoned.number});
   });
 }
 

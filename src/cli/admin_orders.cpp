@@ -39,6 +39,15 @@ Expected<Position> suspension_of(MemberId member, OperatorDesk& desk, Output& ou
   return must_exist(suspension, "suspended institution", member, desk, output);
 }
 
+// For a command whose read got no answer. With a serial it may be asking again.
+Expected<Matter> not_sent(u64 serial, const Error& trouble, Output& output) {
+  if (serial == 0) return failure("the order was not sent: {}", trouble.message);
+  output.json["outcome"] = "unknown";
+  return failure(
+      "the order was not sent this time, and an earlier copy may have been ({}): ask again by running this again",
+      trouble.message);
+}
+
 Expected<Matter> draft_order(const CLI::App& command, NumberedMotion order, const Cluster& cluster,
                              const DraftOptions& options, Output& output) {
   const auto is_left_out = [&](const char* name) {
@@ -50,7 +59,8 @@ Expected<Matter> draft_order(const CLI::App& command, NumberedMotion order, cons
     if (order.serial != 0 && options.motion_file.empty() && is_left_out(drawn))
       return failure("--serial requires {}, unless the order is only proposed", drawn);
   }
-  if (order.serial != 0 && !is_left_out("--suspension")) return order;
+  const bool is_proposed = !options.motion_file.empty();
+  if (order.serial != 0 && is_proposed && !is_left_out("--suspension")) return order;
   return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<Matter> {
     if (is_left_out("--suspension")) {
       auto& resume = std::get<ResumeMember>(order.action);
@@ -58,14 +68,14 @@ Expected<Matter> draft_order(const CLI::App& command, NumberedMotion order, cons
       KEELHOLD_TRY(suspension);
       resume.suspension = *suspension;
     }
-    if (order.serial != 0) return order;
+    // That also shows who signs, which the directory may not know.
     const auto next = desk.next_serial();
-    if (!next) return failure("the order was not sent: {}", next.error().message);
+    if (!next) return not_sent(order.serial, next.error(), output);
+    if (order.serial != 0) return order;
     order.serial = *next;
     // So that nobody signs an order that `submit` would refuse.
     if (!options.motion_file.empty()) KEELHOLD_TRY(check_order(cluster, order, options, desk, output));
-    if (const auto* settle = std::get_if<SettleWindow>(&order.action); settle && !options.motion_file.empty())
-      KEELHOLD_TRY(name_members_over_caps(desk, settle->window, output));
+    if (is_proposed) warn_of_caps(order, desk, output);
     return order;
   });
 }
@@ -76,13 +86,13 @@ Action order_action(CLI::App& command, void (*describe)(CLI::App&, Kind&)) {
   const auto serial = add_serial(command, serial_help);
   auto action = std::make_shared<Kind>();
   describe(command, *action);
-  auto ignored = std::make_shared<std::vector<Seat>>();
-  if constexpr (std::is_same_v<Kind, RaiseVersion>) add_ignored_seats(command, *ignored);
-  return motion_action(command, [serial, action, ignored, &command](const Cluster& cluster,
-                                                                    DraftOptions options, Output& output) {
-    options.ignored_seats = *ignored;
+  auto shared = std::make_shared<DraftOptions>();
+  if constexpr (std::is_same_v<Kind, RaiseVersion>) add_ignored_seats(command, shared->ignored_seats);
+  const auto draft = [serial, action, &command](const Cluster& cluster, const DraftOptions& options,
+                                                Output& output) {
     return draft_order(command, {*serial, *action}, cluster, options, output);
-  });
+  };
+  return motion_action(command, draft, shared);
 }
 
 // For a funding or a defunding.
@@ -154,23 +164,6 @@ void describe_listing(CLI::App& command, ListMember& list) {
       ->required();
   command.add_flag("--inbox-only", listing.is_inbox_only,
                    "Decline other members' transfers and holds to any other account");
-}
-
-void add_rights(CLI::App& command, std::optional<Rights>& rights, std::optional<Amount>& max_paid) {
-  const auto parse = [&rights](const std::string& text) {
-    const auto named = parse_rights(text);
-    if (!named)
-      throw CLI::ValidationError("--rights", "needs some of read, pay, answer and accounts, as in read,pay");
-    if (!named->read)
-      throw CLI::ValidationError("--rights", "needs `read`, which every key has. Only a token can lack it");
-    rights = named->writes;
-  };
-  CLI::Option* option = command.add_option_function<std::string>(
-      "--rights", parse,
-      "What the key may do, of read,pay,answer,accounts (default: what it could before, or all)");
-  add_number(command, "--max-paid", max_paid,
-             "The most that the key may pay or reserve in one window (default: no limit)")
-      ->needs(option->type_name("LIST"));
 }
 
 void describe_opening(CLI::App& command, OpenAccounts& open) {
@@ -317,12 +310,8 @@ Action admit_gateway_command(CLI::App& command) {
   describe_admission(command, *admit);
   auto named = std::make_shared<std::optional<Position>>();
   add_stop(command, *named);
-  struct Narrowing {
-    std::optional<Rights> rights;
-    std::optional<Amount> max_paid;
-  };
   auto narrowing = std::make_shared<Narrowing>();
-  add_rights(command, narrowing->rights, narrowing->max_paid);
+  add_rights(command, *narrowing);
   const auto action_after = [admit, narrowing](Position stop) -> NumberedAction {
     if (const auto& rights = narrowing->rights)
       return AdmitWithRights{*admit, stop, {*rights, narrowing->max_paid}};
@@ -337,12 +326,8 @@ Action admit_gateway_command(CLI::App& command) {
         const Expected<Position> stop = *named || is_offline
                                             ? named->value_or(no_position)
                                             : prepare_admission(*admit, is_limited, cluster, options, output);
-        if (stop) return draft_order(command, {*serial, action_after(*stop)}, cluster, options, output);
-        if (*serial == 0) return failure("the order was not sent: {}", stop.error().message);
-        output.json["outcome"] = "unknown";
-        return failure(
-            "the order was not sent this time, and an earlier copy may have been ({}): run this again",
-            stop.error().message);
+        if (!stop) return not_sent(*serial, stop.error(), output);
+        return draft_order(command, {*serial, action_after(*stop)}, cluster, options, output);
       });
 }
 
@@ -400,9 +385,10 @@ Action revoke_gateway_command(CLI::App& command) {
   auto gateway = std::make_shared<GatewayId>();
   add_number(command, "--gateway", *gateway, "Its number")->required();
   return motion_action(command,
-                       [serial, gateway](const Cluster& cluster, const DraftOptions& options,
+                       [serial, gateway, &command](const Cluster& cluster, const DraftOptions& options,
                                          Output& output) -> Expected<Matter> {
-                         if (*serial != 0) return NumberedMotion{*serial, RevokeGateway{*gateway}};
+                         if (*serial != 0)
+                           return draft_order(command, {*serial, RevokeGateway{*gateway}}, cluster, options, output);
                          return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<Matter> {
                            const auto report =
                                must_exist(desk.gateway(*gateway), "gateway", *gateway, desk, output);

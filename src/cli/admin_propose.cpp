@@ -6,11 +6,13 @@
 #include "cli/admin_draft.hpp"
 #include "cli/admin_officers.hpp"
 #include "cli/admin_open_ledger.hpp"
+#include "cli/admin_withdraw_stop.hpp"
 #include "cli/options.hpp"
 #include "client/socket_shell.hpp"
 #include "cluster/deploy.hpp"
 #include "cluster/lists_in_force.hpp"
 #include "cluster/supervisor.hpp"
+#include "cluster/withdrawn_numbers.hpp"
 #include "os/cluster_files.hpp"
 #include "protocol/limits.hpp"
 #include "warden/shell/office.hpp"
@@ -70,7 +72,11 @@ Expected<Matter> appoint(const Cluster& cluster, const DraftOptions& options, co
     return failure("key {} has been a warden's already: make a new one with `keelhold admin make-key`",
                    to_hex(*key));
   }
-  const SignedWardenList next{present.with_next(seat, *key, warden_of(cluster, abandoned, seat).term),
+  const ClusterDirectory directory(options.directory);
+  auto withdrawn = load_withdrawn_numbers(cluster, directory);
+  KEELHOLD_TRY(withdrawn);
+  const Term outranked = std::max(warden_of(cluster, abandoned, seat).term, withdrawn->terms[seat]);
+  const SignedWardenList next{present.with_next(seat, *key, outranked),
                               std::vector<OperatorSignature>(cluster.genesis().operator_threshold)};
   if (warden_of(cluster, next.list, seat).term == 0)
     return failure("seat {} has no term left: found a new cluster with `keelhold recover`", seat);
@@ -78,6 +84,8 @@ Expected<Matter> appoint(const Cluster& cluster, const DraftOptions& options, co
     return failure("a lease has no room for {} replaced wardens: found a new cluster with `keelhold recover`",
                    next.list.appointments.size());
   }
+  withdrawn->terms[seat] = warden_of(cluster, next.list, seat).term;
+  if (!abandoned.appointments.empty()) KEELHOLD_TRY(note_withdrawn_numbers(cluster, directory, *withdrawn));
   return next.list;
 }
 
@@ -121,41 +129,6 @@ Expected<Matter> outbid(const Cluster& cluster, const DraftOptions& options, con
   return *list;
 }
 
-// A stop order is good until its target is let in again, so that is what withdraws it.
-Expected<NumberedAction> let_in_again(OperatorDesk& desk, const SuspendMember& abandoned,
-                                      const PublicKey& /*named*/) {
-  const auto member = desk.member(abandoned.member);
-  KEELHOLD_TRY(member);
-  if (!*member) return failure("there is no institution {}: withdraw this once there is", abandoned.member);
-  if ((*member)->resumptions + ((*member)->suspension ? 1 : 0) > abandoned.resumptions)
-    return failure("that stop order is used up or withdrawn already, and can do nothing more");
-  return ResumeMember{abandoned.member, no_position};
-}
-
-// Never under its present key: whoever had stolen that, and this motion too, could keep the key working by
-// submitting it just before the stop order.
-Expected<NumberedAction> let_in_again(OperatorDesk& desk, const StopGateway& abandoned,
-                                      const PublicKey& named) {
-  const auto gateway = desk.gateway(abandoned.gateway);
-  KEELHOLD_TRY(gateway);
-  if (!*gateway || (*gateway)->revoked || (*gateway)->admissions != abandoned.admissions)
-    return failure("that stop order is used up or withdrawn already, and can do nothing more");
-  if (named == PublicKey{} || named == (*gateway)->key)
-    return failure("this takes a new key for gateway {}: have its member make one, and give --public-key",
-                   abandoned.gateway);
-  return admission_after((*gateway)->last_stop, {abandoned.gateway, (*gateway)->member, named});
-}
-
-Expected<Matter> outbid(const Cluster& cluster, const DraftOptions& options, const StopMotion& abandoned,
-                        const PublicKey& named) {
-  return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<Matter> {
-    const auto action =
-        std::visit([&](const auto& kind) { return let_in_again(desk, kind, named); }, abandoned.action);
-    KEELHOLD_TRY(action);
-    return desk.next_serial().map([&](u64 serial) -> Matter { return NumberedMotion{serial, *action}; });
-  });
-}
-
 Expected<Motion> withdraw_founding(const Cluster& cluster, const DraftOptions& options,
                                    const Genesis& abandoned) {
   const Motion motion{abandoned, FoundingWithdrawal{}};
@@ -166,7 +139,7 @@ Expected<Motion> withdraw_founding(const Cluster& cluster, const DraftOptions& o
 }
 
 Expected<Motion> draft_withdrawal(const Cluster& cluster, const DraftOptions& options, const fs::path& file,
-                                  const PublicKey& named) {
+                                  const NewKey& named, Output& output) {
   const auto abandoned = load_motion(file);
   KEELHOLD_TRY(abandoned);
   if (abandoned->is_founding()) return withdraw_founding(cluster, options, abandoned->genesis);
@@ -174,10 +147,10 @@ Expected<Motion> draft_withdrawal(const Cluster& cluster, const DraftOptions& op
   const auto against = Overloaded{
       [](const NumberedMotion& order) -> Expected<Matter> { return order_to_spend(order.serial); },
       [&](const ImageList& list) { return outbid(cluster, options, list); },
-      [&](const WardenList& list) { return outbid(cluster, options, list, named); },
-      [&](const StopMotion& stop) { return outbid(cluster, options, stop, named); },
+      [&](const WardenList& list) { return outbid(cluster, options, list, named.key); },
+      [&](const StopMotion& /*stop*/) { return outbid_stop(cluster, options, *abandoned, named, output); },
       [&](const DelegatedMotion& /*order*/) -> Expected<Matter> {
-        if (const StopMotion* stop = abandoned->stop()) return outbid(cluster, options, *stop, named);
+        if (abandoned->stop() != nullptr) return outbid_stop(cluster, options, *abandoned, named, output);
         return order_to_spend(abandoned->numbered()->serial);
       },
       [&](const Delegation& delegation) { return outbid_delegation(cluster, options, delegation); },
@@ -218,6 +191,7 @@ Action approve_images_command(CLI::App& command) {
         KEELHOLD_TRY(list);
         KEELHOLD_TRY(check_runnable(*list, directory.images(), is_drill(directory.plan())));
         KEELHOLD_TRY(compare_with_hosts(cluster, directory, *list));
+        KEELHOLD_TRY(check_runs_the_ledger(cluster, directory, *list));
         return *list;
       });
 }
@@ -236,14 +210,22 @@ Action replace_warden_command(CLI::App& command) {
 Action withdraw_command(CLI::App& command) {
   auto file = std::make_shared<fs::path>();
   command.add_option("file", *file, "Any copy of the abandoned motion, signed or not")->required();
-  auto key = std::make_shared<PublicKey>();
+  auto key = std::make_shared<NewKey>();
   add_public_key(
-      command, *key,
+      command, key->key,
       "For a replacement of a warden: as for replace-warden. For a revocation: the gateway's new key");
-  return drafting_action(
-      command, [file, key](const Cluster& cluster, const DraftOptions& options, Output& /*output*/) {
-        return draft_withdrawal(cluster, options, *file, *key);
-      });
+  add_rights(command, key->narrowing);
+  const auto shared = std::make_shared<DraftOptions>();
+  const auto draft = [file, key](const Cluster& cluster, const DraftOptions& options, Output& output) {
+    return draft_withdrawal(cluster, options, *file, *key, output);
+  };
+  return [shared, withdraw = drafting_action(command, draft, shared)](Output& output) -> Expected<> {
+    Expected<> done = withdraw(output);
+    // Whoever asks again finds the work done. A proposal still fails, since it has written no file.
+    if (done || !shared->motion_file.empty() || output.json.value("outcome", "") != "already") return done;
+    output.say("Nothing is left to do: {}.", done.error().message);
+    return {};
+  };
 }
 
 }  // namespace keelhold::cli

@@ -182,11 +182,18 @@ Expected<> report(const NumberedMotion& order, const order_outcome::Executed& ex
           order.serial, suspension->member);
     }
     const auto* revoked = std::get_if<tail::Revocation>(&later->tail);
+    const AdmitGateway* admit = admission_in(order.action);
+    if (admit != nullptr && revoked == nullptr && std::get<tail::Admission>(later->tail).key == admit->key) {
+      return failure(
+          "this order is not in force: it spent serial {} earlier, and order {} has given its key other "
+          "rights since; propose it again",
+          order.serial, later->first.id);
+    }
     return failure(
         "this order is not in force: it spent serial {} earlier, and {} has {} gateway {} since; "
         "propose it again",
         order.serial, later->first.id == 0 ? "a stop order" : fmt::format("order {}", later->first.id),
-        revoked != nullptr ? "revoked" : "given a new key to",
+        revoked != nullptr ? "revoked" : admit != nullptr ? "given a new key to" : "admitted",
         revoked != nullptr ? revoked->gateway : std::get<tail::Admission>(later->tail).gateway);
   }
   if (std::holds_alternative<OpenAccounts>(order.action)) output.json["first_account"] = result.first_account;
@@ -213,16 +220,6 @@ Expected<> report_reached(LedgerVersion version, Position position, Output& outp
   note_outcome(Disposition::already, position, output);
   output.say("The ledger has reached version {} already, so the order changed nothing.", version);
   return {};
-}
-
-// The order stands whatever becomes of this.
-void warn_of_caps(const NumberedMotion& order, OperatorDesk& desk, Output& output) {
-  const auto* settle = std::get_if<SettleWindow>(&order.action);
-  if (settle == nullptr) return;
-  if (const auto named = name_members_over_caps(desk, settle->window, output); !named) {
-    output.say("WARNING: it is not known whether that puts a member above its cap ({}). Submit it again to see.",
-               named.error().message);
-  }
 }
 
 Expected<> submit_order(const Cluster& cluster, const Motion& motion, const AdminOptions& options,
@@ -253,6 +250,7 @@ Expected<> submit_order(const Cluster& cluster, const Motion& motion, const Admi
                                   unknown.trouble, to_ask_again);
                  },
                  [&](const NotDue& early) -> Expected<> {
+                   output.json["outcome"] = to_string(Disposition::too_early);
                    return failure(
                        "the order was not sent: the next serial is {}, so submit that one first, and then "
                        "this same order again",
@@ -262,6 +260,7 @@ Expected<> submit_order(const Cluster& cluster, const Motion& motion, const Admi
                    return failure("the order was not sent: {}", refused.reason.message);
                  },
                  [&](const SerialTaken& /*taken*/) -> Expected<> {
+                   output.json["outcome"] = "serial_taken";
                    if (only_spends_serial(order)) {
                      return failure(
                          "too late: serial {} went to another order. To learn whether that was the abandoned "
@@ -269,7 +268,8 @@ Expected<> submit_order(const Cluster& cluster, const Motion& motion, const Admi
                          serial);
                    }
                    return failure(
-                       "serial {} went to another order, so this one did nothing: propose it again", serial);
+                       "serial {} went to another order, so this one did nothing: propose it again, without --serial",
+                       serial);
                  },
                  [&](const Executed& executed) -> Expected<> {
                    const auto* raise = std::get_if<RaiseVersion>(&order.action);
@@ -302,11 +302,31 @@ StopWords words_for(const StopAction& action) {
                     action);
 }
 
+Expected<bool> is_stopped(const StopAction& action, OperatorDesk& desk) {
+  const auto by_member = [&](const SuspendMember& suspend) {
+    return desk.member(suspend.member).map([](const auto& member) { return member && member->suspension; });
+  };
+  const auto by_gateway = [&](const StopGateway& stop) {
+    return desk.gateway(stop.gateway).map([](const auto& gateway) { return gateway && gateway->stopped; });
+  };
+  return std::visit(Overloaded{by_member, by_gateway}, action);
+}
+
+// The ledger refuses other signers' order before it looks at the target, which that order may have stopped
+// while they were in office.
+Expected<OperatorResult> send_stop(const Motion& motion, OperatorDesk& desk) {
+  auto result = desk.stop(motion.request());
+  if (!result || result->disposition != Disposition::not_admitted) return result;
+  return is_stopped(motion.stop()->action, desk).map([&](bool stopped) {
+    return stopped ? OperatorResult{.disposition = Disposition::already, .position = desk.read_at()} : *result;
+  });
+}
+
 Expected<> submit_stop(const Cluster& cluster, const Motion& motion, const AdminOptions& options,
                        Output& output) {
   const StopMotion& stop = *motion.stop();
   return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<> {
-    const auto result = desk.stop(motion.request());
+    const auto result = send_stop(motion, desk);
     if (!result) return report_unknown(result.error(), output);
     note_outcome(result->disposition, result->position, output);
     const auto [target, stopped, let_in] = words_for(stop.action);
@@ -322,7 +342,7 @@ Expected<> submit_stop(const Cluster& cluster, const Motion& motion, const Admin
                  result->position);
       output.say("This is no new stop. To void an order that was signed to lift the one in force, propose a new stop.");
     } else if (result->disposition == Disposition::not_admitted) {
-      return failure("this order has NOT {} {}: {}", stopped, target,
+      return failure("{} is NOT {}: {}", target, stopped,
                      wrong_signers(motion.under(), desk.delegation().value_or(Delegation{})).message);
     } else if (result->disposition == Disposition::undone) {
       return failure("{} is NOT {}: it was {} since this order was proposed. Propose it again", target,
@@ -340,6 +360,7 @@ Expected<> submit_images(const Cluster& cluster, const Motion& motion, const Clu
   const Approval approval = motion.approval();
   const auto hosts = compare_with_hosts(cluster, directory, approval.list);
   KEELHOLD_TRY(hosts);
+  if (!motion.is_founding()) KEELHOLD_TRY(check_runs_the_ledger(cluster, directory, approval.list));
   KEELHOLD_TRY(install_approval(cluster, approval, directory.images()));
   output.json["version"] = approval.list.version;
   for (const Compilation& compilation : approval.list.compilations) {
@@ -442,7 +463,9 @@ Expected<> check_version(LedgerVersion version, const Cluster& cluster, const Ad
     const auto surveyor = Surveyor::open(ClusterDirectory(options.directory));
     if (!surveyor)
       return failure("cannot ask the wardens which releases they run: {}", surveyor.error().message);
-    return check_seats_can_run(surveyor->survey(3s), version, options.ignored_seats);
+    const Survey survey = surveyor->survey(3s);
+    KEELHOLD_TRY(check_seats_can_run(survey, version, options.ignored_seats));
+    return check_images_can_run(surveyor->directory(), survey, version, options.ignored_seats);
   }
   return failure(
       "this release runs the ledger only up to version {}, so version {} would stop its replicas. Upgrade "
@@ -467,6 +490,11 @@ void note_outcome(Disposition disposition, Position position, Output& output) {
 Expected<> report_unknown(const Error& trouble, Output& output) {
   output.json["outcome"] = "unknown";
   return failure("the outcome is unknown ({}): run the same command again", trouble.message);
+}
+
+Expected<> with_outcome(Expected<> done, Output& output) {
+  if (!done && !output.json.contains("outcome")) output.json["outcome"] = "not_sent";
+  return done;
 }
 
 void add_ignored_seats(CLI::App& command, std::vector<Seat>& seats) {
@@ -503,6 +531,12 @@ Expected<> check_order(const Cluster& cluster, const NumberedMotion& order, cons
   if (admit == nullptr) return {};
   if (desk.delegation().value_or(Delegation{}).names(admit->key))
     return failure("that key is an officer's or the clerk's. Have the member make its own");
+  const auto present = desk.gateway(admit->gateway);
+  KEELHOLD_TRY(present);
+  // It lets no key in, so nothing in that key's past may keep it from being narrowed.
+  if (const auto& gateway = *present; gateway && !gateway->revoked && gateway->key == admit->key &&
+                                      gateway->member == admit->institution)
+    return {};
   const auto keys = cluster.genesis().opening.gateways > 0
                         ? load_gateway_keys(cluster, ClusterDirectory(options.directory))
                         : std::vector<PublicKey>{};
@@ -551,7 +585,7 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
           [&](const StopMotion& /*stop*/) { return submit_to_ledger(); },
           [&](const DelegatedMotion& /*order*/) { return submit_to_ledger(); },
           [&](const Delegation& next) {
-            return submit_delegation(*cluster, {next, motion.signatures}, options, output);
+            return submit_delegation(*cluster, {next, motion.signatures}, options, to_ask_again, output);
           },
           [&](const AddressList& list) {
             return submit_addresses(*cluster, {list, motion.signatures}, directory, output);

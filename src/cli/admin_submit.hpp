@@ -41,6 +41,9 @@ void note_outcome(Disposition disposition, Position position, Output& output);
 // The failure of a command that got no answer, and is safe to repeat as it is.
 Expected<> report_unknown(const Error& trouble, Output& output);
 
+// Gives the outcome `not_sent` to a failure that has none. Whatever sends an order sets its own.
+Expected<> with_outcome(Expected<> done, Output& output);
+
 // Refuses an order, whose serial is due, for an unknown member, with another's key, or for a version that
 // would stop the cluster.
 Expected<> check_order(const Cluster& cluster, const NumberedMotion& order, const AdminOptions& options,

@@ -74,30 +74,6 @@ Action window_action(CLI::App& command, Expected<> (*act)(OperatorDesk&, WindowN
   };
 }
 
-}  // namespace
-
-Expected<> check_window_is_meant(const Cluster& cluster, WindowNumber window,
-                                 std::optional<Position> closed_at, const AdminOptions& options,
-                                 Output& output) {
-  const std::vector<Leap>& leaps = cluster.positions().leaps;
-  if (!closed_at && leaps.empty()) return {};
-  return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<> {
-    const auto answer = desk.window(window);
-    if (!answer) return report_unknown(answer.error(), output);
-    const std::optional<WindowStatement>& statement = *answer;
-    const std::optional<Position> actual = statement ? statement->closed_at : std::nullopt;
-    if (actual && (closed_at ? closed_at == actual : *actual < leaps.front().number)) return {};
-    note_outcome(Disposition::invalid, desk.read_at(), output);
-    if (!actual) return failure("the order was not sent: window {} is not closed", window);
-    return failure(
-        "the order was not sent: window {} {}. Compare the nets in `keelhold admin show-window` with those "
-        "that were paid, and have any difference paid. Then give --closed-at the position that it shows",
-        window,
-        closed_at ? fmt::format("was not closed at position {}", *closed_at)
-                  : "was closed after a recovery, which may have lost another window with that number");
-  });
-}
-
 Expected<> name_members_over_caps(OperatorDesk& desk, WindowNumber window, Output& output) {
   const auto answer = desk.window(window);
   KEELHOLD_TRY(answer);
@@ -123,8 +99,46 @@ Expected<> name_members_over_caps(OperatorDesk& desk, WindowNumber window, Outpu
   return {};
 }
 
+}  // namespace
+
+Expected<> check_window_is_meant(const Cluster& cluster, WindowNumber window,
+                                 std::optional<Position> closed_at, const AdminOptions& options,
+                                 Output& output) {
+  const std::vector<Leap>& leaps = cluster.positions().leaps;
+  if (!closed_at && leaps.empty()) return {};
+  return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<> {
+    const auto answer = desk.closing_of(window);
+    if (!answer) return report_unknown(answer.error(), output);
+    const std::optional<Position> actual = *answer;
+    if (actual && (closed_at ? closed_at == actual : *actual < leaps.front().number)) return {};
+    note_outcome(Disposition::invalid, desk.read_at(), output);
+    if (!actual) return failure("the order was not sent: window {} is not closed", window);
+    return failure(
+        "the order was not sent: window {} {}. Compare the nets in `keelhold admin show-window` with those "
+        "that were paid, and have any difference paid. Then give --closed-at the position that it shows",
+        window,
+        closed_at ? fmt::format("was not closed at position {}", *closed_at)
+                  : "was closed after a recovery, which may have lost another window with that number");
+  });
+}
+
+void warn_of_caps(const NumberedMotion& order, OperatorDesk& desk, Output& output) {
+  const auto* settle = std::get_if<SettleWindow>(&order.action);
+  if (settle == nullptr) return;
+  if (const auto named = name_members_over_caps(desk, settle->window, output); !named) {
+    const std::string warning =
+        fmt::format("it is not known whether that puts a member above its cap, since the window's totals cannot "
+                    "be read ({}). See `keelhold admin show-members` once it is settled",
+                    named.error().message);
+    output.json["warning"] = warning;
+    output.say("WARNING: {}.", warning);
+  }
+}
+
 Action close_window_command(CLI::App& command) {
-  return window_action(command, close_window);
+  return [close = window_action(command, close_window)](Output& output) {
+    return with_outcome(close(output), output);
+  };
 }
 
 Action show_window_command(CLI::App& command) {

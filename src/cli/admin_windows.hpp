@@ -15,7 +15,8 @@ Expected<> check_window_is_meant(const Cluster& cluster, WindowNumber window,
                                  std::optional<Position> closed_at, const AdminOptions& options,
                                  Output& output);
 
-// Names each member whose debt the settlement of this window lifts above its cap, or has lifted.
-Expected<> name_members_over_caps(OperatorDesk& desk, WindowNumber window, Output& output);
+// For a settlement: names each member whose debt it lifts above its cap, or has lifted. That needs history,
+// and no order may depend on that, so a failure is only a warning too.
+void warn_of_caps(const NumberedMotion& order, OperatorDesk& desk, Output& output);
 
 }  // namespace keelhold::cli

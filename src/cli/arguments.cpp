@@ -10,6 +10,7 @@ namespace keelhold::cli {
 namespace {
 
 constexpr const char* text_or_empty = "[TEXT]";
+constexpr std::array account_options{"account", "debit", "credit", "inbox"};
 
 // CLI11 reads "[]" as a list of nothing.
 bool is_empty(const std::string& word) {
@@ -41,7 +42,7 @@ void require_decimal_numbers(CLI::App& command) {
     if (option->get_type_name().starts_with("UINT")) option->transform(whole_number());
     if (option->get_type_name().starts_with("FLOAT")) option->transform(finite_number());
     // The last transform runs first.
-    if (option->check_lname("account") || option->check_lname("debit") || option->check_lname("credit"))
+    if (std::ranges::any_of(account_options, [&](const char* name) { return option->check_lname(name); }))
       option->transform(account_number());
   }
   for (CLI::App* nested : command.get_subcommands({})) require_decimal_numbers(*nested);

@@ -1,6 +1,7 @@
 #include "cli/options.hpp"
 #include "cluster/containers.hpp"
 #include "cluster/deploy.hpp"
+#include "cluster/lists_in_force.hpp"
 #include "cluster/local.hpp"
 #include "cluster/survey.hpp"
 #include "host/sandbox.hpp"
@@ -132,6 +133,7 @@ Expected<> approve(const std::filesystem::path& images, const ClusterDirectory& 
   const auto list = file_images(*cluster, images, directory.images());
   KEELHOLD_TRY(list);
   KEELHOLD_TRY(check_runnable(*list, directory.images(), is_drill(directory.plan())));
+  KEELHOLD_TRY(check_runs_the_ledger(*cluster, directory, *list));
   return approve_alone({cluster->genesis(), *list}, directory);
 }
 

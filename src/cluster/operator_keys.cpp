@@ -14,16 +14,24 @@ namespace fs = std::filesystem;
 
 namespace {
 
-// systemd hands a warden's or a host's home to the unit's user only once, so a key that root makes there
-// later would be of no use. No other directory's owner gets a key.
+// systemd hands a warden's, a host's or a gateway's home to the unit's user only once, so a key that root
+// makes there later would be of no use. No other directory's owner gets a key.
 Expected<> hand_to_unit(const fs::path& key) {
-  const fs::path home = fs::absolute(key).parent_path();
+  const fs::path folder = fs::absolute(key).lexically_normal().parent_path();
+  const fs::path home = folder.filename() == "envelope-keys" ? folder.parent_path() : folder;
   struct stat owner{};
   if (::geteuid() != 0 || ::stat(home.c_str(), &owner) != 0 || owner.st_uid == 0) return {};
-  if (home.parent_path().filename() != "wardens" && home.parent_path().filename() != "hosts") return {};
-  // That user can write here, so it may have put a link to another file in the key's place.
-  const Descriptor file(::open(key.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  if (!file || ::fchown(file.get(), owner.st_uid, owner.st_gid) != 0 || ::fsync(file.get()) != 0)
+  const fs::path homes = home.parent_path().filename();
+  if (homes != "wardens" && homes != "hosts" && homes != "keelhold-gateway") return {};
+  // That user can write here, so it may have put a link to something else in the place of either.
+  const auto hand_over = [&](int within, const fs::path& name) {
+    Descriptor opened(::openat(within, name.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    const bool is_done =
+        opened && ::fchown(opened.get(), owner.st_uid, owner.st_gid) == 0 && ::fsync(opened.get()) == 0;
+    return is_done ? std::move(opened) : Descriptor();
+  };
+  const Descriptor within = hand_over(AT_FDCWD, folder == home ? home / "." : folder);
+  if (!within || !hand_over(within.get(), key.filename()))
     return system_failure("cannot give the owner of its directory", key.native());
   return {};
 }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <sstream>
@@ -34,13 +35,22 @@ Expected<std::string> path_of(const std::string& program) {
   return failure("{:?} is no program that may be run. Name one by its path, with no arguments", program);
 }
 
-// Not a pipe, which a machine that the program leaves running might keep open.
-Expected<Descriptor> bounded_file() {
+// Not a pipe, which a machine that the program leaves running might keep open. It may grow while the program
+// runs, since one that opens /dev/stdout truncates it.
+Expected<Descriptor> output_file() {
   Descriptor file(::memfd_create("output", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (!file || ::ftruncate(file.get(), max_output_bytes) != 0 ||
-      ::fcntl(file.get(), F_ADD_SEALS, F_SEAL_GROW) != 0)
+  if (!file || ::fcntl(file.get(), F_SETFL, O_APPEND) != 0)
     return system_failure("cannot make a file in memory");
   return file;
+}
+
+off_t size_of(int file) {
+  struct stat about{};
+  return ::fstat(file, &about) == 0 ? about.st_size : 0;
+}
+
+void stop_growth(int file) {
+  ::fcntl(file, F_ADD_SEALS, F_SEAL_GROW);
 }
 
 Expected<ProcessHandle> start(const std::string& path, const ProgramCall& call, int input, int output) {
@@ -87,7 +97,7 @@ void end(const ProcessHandle& process) {
 }
 
 // A signal that would end the caller does so once the program's group is gone.
-Expected<> await_end(const ProcessHandle& child, const ProgramCall& call) {
+Expected<> await_end(const ProcessHandle& child, const ProgramCall& call, int output) {
   std::optional<int> interruption;
   {
     HeldSignals interruptions{SIGINT, SIGTERM, SIGHUP};
@@ -95,6 +105,7 @@ Expected<> await_end(const ProcessHandle& child, const ProgramCall& call) {
     const Time deadline = call.timeout ? clock.now() + *call.timeout : never;
     while (!interruption && clock.now() < deadline) {
       if (child.wait(look_beat)) return {};
+      if (size_of(output) > max_output_bytes) stop_growth(output);
       interruption = interruptions.take();
     }
     if (call.timeout) ::kill(-child.pid(), SIGKILL);
@@ -118,18 +129,19 @@ Expected<Bytes> run_operators_program(const ProgramCall& call) {
   KEELHOLD_TRY(path);
   const auto input = private_file(call.input);
   KEELHOLD_TRY(input);
-  const auto output = bounded_file();
+  const auto output = output_file();
   KEELHOLD_TRY(output);
   const auto child = start(*path, call, input->get(), output->get());
   KEELHOLD_TRY(child);
   // Only a program with a timeout has a group of its own.
   const auto guard = call.timeout ? start_guard(child->pid()) : failure("it needs none");
-  const auto ended = await_end(*child, call);
+  const auto ended = await_end(*child, call, output->get());
+  stop_growth(output->get());
   if (guard) end(*guard);
   KEELHOLD_TRY(ended);
   if (const int status = child->reap(); status != 0)
     return failure("{} failed: {}", call.arguments.front(), describe_exit(status));
-  Bytes said(std::clamp<off_t>(::lseek(output->get(), 0, SEEK_CUR), 0, max_output_bytes));
+  Bytes said(std::min(size_of(output->get()), max_output_bytes));
   if (::pread(output->get(), said.data(), said.size(), 0) != std::ssize(said))
     return system_failure("cannot read the output of", call.arguments.front());
   return said;

@@ -45,6 +45,7 @@ def test_no_option_of_any_command_takes_an_empty_or_missing_value():
     ("balance 0 --timeout nan", "not a decimal number"),
     ("transfer 0 1 5 --reference --id=1", "its value is missing"),
     ("admin fund --account 0 --amount 1 --serial 0", "--serial"),
+    ("admin set-member --institution 0 --inbox 0013", "leading zero"),
     ("admin replace-warden --seat 0 --public-key " + "0" * 64, "no key"),
 ])
 def test_a_value_that_would_be_taken_for_another_is_refused(words, cause, tmp_path):

@@ -40,7 +40,8 @@ def deploy(home: Path, check: bool = True) -> subprocess.CompletedProcess:
     return keelhold("deploy", "--plan", home / "plan.toml", "--dir", home / "origin", check=check)
 
 
-def test_a_key_that_softhsm_made_signs_a_founding(scratch, monkeypatch):
+def found_with_an_hsm(scratch: Path, monkeypatch) -> Path:
+    """Returns the founding, whose first operator's key is in the HSM."""
     write_plan(scratch)
     (scratch / "tokens").mkdir()
     (scratch / "softhsm.conf").write_text(f"directories.tokendir = {scratch / 'tokens'}\n")
@@ -48,7 +49,11 @@ def test_a_key_that_softhsm_made_signs_a_founding(scratch, monkeypatch):
     monkeypatch.setenv("PIN", "123456")
     subprocess.run(["sh", "-ec", MAKE_KEY], cwd=scratch / "public", check=True)
     deploy(scratch)
-    motion, signer = scratch / "origin" / "founding.motion", program(scratch / "signer", SIGNER)
+    return scratch / "origin" / "founding.motion"
+
+
+def test_a_key_that_softhsm_made_signs_a_founding(scratch, monkeypatch):
+    motion, signer = found_with_an_hsm(scratch, monkeypatch), program(scratch / "signer", SIGNER)
     unsigned = motion.read_bytes()
 
     # The longer message goes through a file, since pkcs11-tool signs whatever its first read returns.

@@ -1,0 +1,13 @@
+# G2211: A packaged gateway cannot read a key that root makes
+
+**Found by** a model running a clearing house.
+
+**How it showed.** After root had made a new envelope key in the unit's directory, every incoming envelope was `unreadable`.
+
+**Cause.** `make-key` handed keys to the unit's user only in wardens' and hosts' homes.
+
+**Fix.** It does so in a gateway's home and its `envelope-keys` too, and follows no link there. `/v1/health` still does not fail for a listed key that is missing.
+
+**Cost.** None.
+
+**Tests.** `test_a_packaged_gateway_gets_the_keys_that_root_makes_in_its_home`.
