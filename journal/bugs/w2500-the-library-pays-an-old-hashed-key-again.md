@@ -10,6 +10,9 @@
 
 **Rejected.** Going by the test that bounds the search, which counts from the cache's horizon. After a long pause in a book, that horizon is so old that true UUIDv7 keys would be refused.
 
-**Cost.** None. One old hash in about six million is dated within the 31 days after the upgrade. Once that date has come, nothing but the outbox tells it from a new key, and the library reads no outbox.
+**Cost.** None.
+
+**Left.** One old hash in about six million is dated within the 31 days after the upgrade. Once that date has come, nothing but the outbox tells it from a new key, and the library reads no outbox.
+Refusing such dates would refuse every new UUIDv7 for that month. `KeysOfAnOutbox.AHashThatIsDatedJustAfterTheUpgradeIsNotPaidAgain` is expected to fail.
 
 **Tests.** `KeysOfAnOutbox.AHashThatLooksLikeAUuidV7MayBeOne`. Mutant `payer-old-hash-counts-as-dated`.

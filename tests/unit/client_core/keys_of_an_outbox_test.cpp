@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "fakes/known_bug.hpp"
 #include "unit/client_core/payer_world.hpp"
 
 namespace keelhold::fakes {
@@ -38,6 +39,18 @@ TEST(KeysOfAnOutbox, AHashThatLooksLikeAUuidV7MayBeOne) {
   for (const std::string& key : {std::string("c4ca4238-a0b9-7382-8dcc-509a6f75849b"), soon})
     EXPECT_EQ(process.pay(request_of(key)).status, PayStatus::may_be_old) << key;
   EXPECT_EQ(world.last_id(), 0U);
+}
+
+// Only the outbox tells it from a key that was made on that day.
+TEST(KeysOfAnOutbox, AHashThatIsDatedJustAfterTheUpgradeIsNotPaidAgain) {
+  PayerWorld world(100);
+  world.outbox_ended = world.scheduler.now();
+  const std::string old_hash = uuid_v7(world.scheduler.now() + 1h, 1);
+  world.scheduler.run_for(2h);
+  PayerProcess process(world, nullptr);
+  process.meet_cluster();
+  const KnownBug known("W2500");
+  EXPECT_EQ(process.pay(request_of(old_hash)).status, PayStatus::may_be_old);
 }
 
 }  // namespace
