@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "audit/any_entry.hpp"
+#include "disaster/abandoned_recovery.hpp"
 #include "disaster/findings.hpp"
 #include "disaster/reenactment.hpp"
 #include "disaster/rival_segments.hpp"
@@ -350,7 +351,9 @@ class Salvager {
     for (const auto& [range, disk] : remains_.segments) {
       if (range.end > sealed()) ahead.insert(disk.seat);
     }
-    const auto next_of = [&](Seat seat) { return next_segment(cluster_, history_, seat, reenactment_); };
+    const auto next_of = [&](Seat seat) {
+      return without_abandoned_recoveries(cluster_, sealed(), next_segment(cluster_, history_, seat, reenactment_));
+    };
     const std::map<Digest, Bytes> versions = (orders_.trusted ? next_of(*orders_.trusted) : NextSegment{}).versions;
     if (versions.empty() && orders_.trusted) KEELHOLD_TRY(history_.check_all_was_read(orders_.trusted));
     if (versions.empty()) std::erase_if(ahead, [&](Seat seat) { return next_of(seat).has_only_rivals; });

@@ -9,11 +9,12 @@ from harness.alarms import begins_and_ends
 from harness.gateway import dated_key
 from harness.images import small_images
 from harness.machines import Machines, admin, join, make_key
+from harness.programs import from_json
 from harness.stores import store_of
 
 
-def store_a_segment(cluster, size=16):
-    while cluster.transfer(0, 1, 1)["position"] < size:
+def store_a_segment(cluster):
+    while cluster.transfer(0, 1, 1)["position"] < 16:
         pass
     wait_until("the store has a segment", lambda: any(store_of(cluster, 0).glob("segment/*/*/*/*")))
 
@@ -135,11 +136,15 @@ def test_a_root_key_is_not_replaced_while_it_is_an_officer(cluster, scratch, req
 
 
 def test_a_second_choice_of_flags_keeps_the_history_that_the_first_kept(new_cluster, scratch):
-    cluster = new_cluster(segment_bits=5)  # so that the first recovery's own entries seal no segment
-    store_a_segment(cluster, 32)
+    cluster = new_cluster(segment_bits=4)  # so that the first recovery's own entries seal a segment
+    store_a_segment(cluster)
     cluster.down()
-    kept = Path(cluster.json("recover", "--accept-lost-history")["kept"])
+    first = cluster.json("recover", "--accept-lost-history")
+    kept = Path(first["kept"])
     again = ["recover", "--dir", kept, "--into", new := scratch / "new", "--plan", cluster.dir / "cluster.toml", "--accept-lost-history"]
     assert f"back to {kept / 'stores'}" in keelhold(*again, check=False).stderr
     (cluster.dir / "stores").rename(kept / "stores")
-    assert "HOLE" not in keelhold(*again).stdout and any(new.glob("stores/seat0/segment/0/0/0/0-*"))
+    assert any(kept.glob("stores/seat0/segment/0/0/0/1-*")), "set-up"
+    second = from_json(keelhold(*again, "--json").stdout)
+    assert (second["journal_root"], second["holes"]) == (first["journal_root"], [])
+    assert any(new.glob("stores/seat0/segment/0/0/0/0-*"))
