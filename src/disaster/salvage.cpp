@@ -398,7 +398,8 @@ class Salvager {
 
   // As with later segments, what f + 1 stores have is not given up unasked.
   Expected<> check_stored_checkpoints() {
-    auto ahead = stored_sizes(cluster_, remains_, trail_, orders_.accept_lost_history);
+    // Also those behind a segment that is lost, since --accept-lost-history would keep them.
+    auto ahead = stored_sizes(cluster_, remains_, trail_, true);
     std::erase_if(ahead, [&](const auto& one) { return one.second && *one.second <= reenactment_.size(); });
     for (const auto& [seat, size] : ahead) {
       if (size) note_ahead(seat, *size);
@@ -406,12 +407,20 @@ class Salvager {
       if (!size && remains_.survivors.empty())
         return failure("{}: try again, or leave it out with --ignore-seat {}", size.error().message, seat);
     }
+    if (remains_.survivors.empty() && orders_.refuse_damage && orders_.trusted && ahead.contains(*orders_.trusted)) {
+      return failure(
+          "this would recover {} entries, and seat {} has a checkpoint with {}, from after a segment that is "
+          "missing: add a store that has it, or --accept-lost-history to keep that checkpoint's balances. "
+          "Only to give them up, add --accept-damage",
+          reenactment_.size(), *orders_.trusted, *ahead.at(*orders_.trusted));
+    }
     if (ahead.size() < cluster_.weak_quorum()) return {};
     for (const auto& one : ahead) KEELHOLD_TRY(one.second);
     const auto [seat, size] = *std::ranges::max_element(ahead, {}, [](const auto& one) { return *one.second; });
     return failure(
         "this would recover {} entries, and the stores of seats {{{}}} have later checkpoints, seat {} with {}: name "
-        "no replica's disk and trust one of those seats, or leave them out with --ignore-seat",
+        "no replica's disk and trust one of those seats, or leave them out with --ignore-seat. If a "
+        "segment before those checkpoints is lost everywhere, add --accept-lost-history",
         reenactment_.size(), fmt::join(std::views::keys(ahead), ", "), seat, *size);
   }
 

@@ -4,6 +4,7 @@
 
 #include "cluster/store_check.hpp"
 #include "disaster/later_clusters.hpp"
+#include "fakes/fake_store.hpp"
 #include "history/file_store.hpp"
 #include "history/store_marks.hpp"
 #include "history/stored_checkpoint.hpp"
@@ -159,6 +160,31 @@ TEST_F(FurthestCheckpoints, OfAnotherSeatAreListedOrTheFailedReadIsNamed) {
                                           {1, nullptr, Role::vault, &new_store({{1, 1}})}};
   ASSERT_EQ(salvage_from(stores, 0).value().stores_ahead.size(), 1U);
   fail_each_call([&] { return salvage_from(stores, 0); });
+}
+
+TEST_F(FurthestCheckpoints, AreNotGivenUpUnaskedWithTheNewestSegment) {
+  SalvageOrders orders{.opening_keys = stage().keys.gateway_keys(), .trusted = 0, .refuse_damage = true};
+  const auto with_one_more_store = [&] {
+    const auto seat = static_cast<Seat>(orders.disks.size());
+    orders.disks.push_back({seat, nullptr, Role::vault, &new_store({{1, 1}})});
+    const SegmentNumber last = states[1].ledger().journal().sealed() - 1;
+    EXPECT_TRUE(contents.back().remove(fakes::segment_file(contents.back(), last).value()));
+  };
+  const auto run = [&] {
+    return salvage(stage().cluster(), orders, [](const SealedSegment& /*segment*/) { return Expected<>{}; });
+  };
+  const auto refusal = [&] {
+    const auto found = run();
+    return found ? "" : found.error().message;
+  };
+  with_one_more_store();
+  EXPECT_THAT(refusal(), HasSubstr("--accept-lost-history"));
+  orders.refuse_damage = false;
+  EXPECT_EQ(run().value().stores_ahead.size(), 1U);
+  with_one_more_store();
+  EXPECT_THAT(refusal(), HasSubstr("--accept-lost-history"));
+  orders.keep_stores = orders.accept_lost_history = true;
+  EXPECT_EQ(end_of(run()), position_of(1));
 }
 
 TEST_F(FurthestCheckpoints, AreNotNeededToTellAFailedReadFromDamage) {
