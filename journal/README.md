@@ -77,6 +77,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [An hour at full size](full-size.md)
 - [History keeps up in an overload](history-in-an-overload.md)
 - [Look-ups after a surge](look-ups-after-a-surge.md)
+- [Ranking stored checkpoints](ranking-stored-checkpoints.md)
 - [Repairing a segment that no seat has whole](repairing-segments.md) (superseded)
 - [What a segment's file stores besides its entries](segment-file.md) (superseded)
 - [Stores on S3](stores-on-s3.md)
@@ -87,6 +88,7 @@ The developers, reviewers and testers that entries mention were language models.
 
 ## Operators
 - [A fresh host for every rebuild](a-fresh-host-for-every-rebuild.md)
+- [A recovered ledger stays closed until the root opens it](a-recovered-ledger-stays-closed.md)
 - [A signed list of addresses](a-signed-list-of-addresses.md)
 - [Held payments in bulk](held-payments-in-bulk.md) (superseded)
 - [The deployer hands over input, never state](joining.md)
@@ -112,6 +114,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Upgrading in place, from a stopped cluster](upgrading-in-place.md)
 - [What `recover` promises, and testing it at random](what-recover-promises.md)
 - [When a cluster gets version 3](when-a-cluster-gets-version-3.md)
+- [A withdrawal takes the abandoned number](withdrawals-take-the-abandoned-number.md)
 - [Withdrawing a motion](withdrawing-a-motion.md)
 - [Witnessing a warden's state, and an unbounded window](witnessing-a-wardens-state.md)
 - [A clock that was wrong leaves no lasting harm](wrong-clocks.md)
@@ -185,6 +188,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Bounding what the kernel counts by user or by machine](what-the-kernel-shares.md)
 
 ## The ledger and its gateways
+- [A budget of time for each member's false claims](a-budget-for-false-claims.md)
 - [A change of rights is no new admission](a-change-of-rights-is-no-admission.md)
 - [A cheap executor](a-cheap-executor.md)
 - [What a flooding member may cost](a-flooding-member.md) (superseded)
@@ -200,9 +204,11 @@ The developers, reviewers and testers that entries mention were language models.
 - [Executing format 2 on one thread](executing-format-2.md)
 - [Finding a door again after a blackout](finding-a-door-again.md)
 - [Following a member's feed](following-a-feed.md)
+- [Founding a ledger at the newest version](founding-at-the-newest-version.md)
 - [A door that answers for others](free-rides.md) (superseded)
 - [The HTTP gateway without an outbox](gateway-without-an-outbox.md)
 - [Hedging a late request](hedging.md) (superseded)
+- [Holds of a revoked key, and of a limited one](holds-and-stolen-keys.md)
 - [The speed of the HTTP path](http-path-speed.md)
 - [A key stands for ids, not for an answer](idempotency-keys.md) (superseded)
 - [Just after doors fall silent](just-after-doors-fall-silent.md)
@@ -210,6 +216,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Idempotency keys in the journal](keys-in-the-journal.md)
 - [The live state is its own snapshot](ledger-pages.md)
 - [A lost answer does not make payments wait for history](lost-answers.md)
+- [What a NACHA run does when it cannot know](nacha-files-that-wait.md)
 - [Paying a NACHA file once](nacha-files.md)
 - [No dials for lateness: a gateway keeps f+1 doors open](no-dials-for-lateness.md)
 - [Old idempotency keys need no import](old-keys.md)
@@ -230,3 +237,4 @@ The developers, reviewers and testers that entries mention were language models.
 - [What the clients add to one transfer](the-clients-speed.md)
 - [The member's index: records that a reader can miss](the-members-index.md)
 - [When a gateway holds calls back](when-a-gateway-holds-calls-back.md)
+- [Which refusals are final: the gateway says so, where the kind does not](which-refusals-are-final.md)

@@ -548,3 +548,85 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [R80: Junk on every vault host of a seat is never wiped](r80-junk-on-every-vault-host-stays.md)
 - [R81: Junk that leaves a seat's vaults just enough room to run is never wiped](r81-junk-beside-a-running-copy-stays.md)
 - [R86: Shards that are made faster than replicas are rebuilt get no links](r86-shards-outgrow-a-replicas-links.md)
+
+## Wrong answers and lost data
+- [W2101: A restore passes over a later checkpoint](w2101-a-restore-passes-over-a-later-checkpoint.md)
+- [W2102: One failed or cut read makes a restore lose payments](w2102-a-failed-read-makes-a-restore-lose-payments.md)
+- [W2103: One failed look destroys a fork's proof](w2103-a-failed-look-destroys-a-forks-proof.md)
+- [W2106: A proxy's page leaves a hole in the day's checkpoint](w2106-a-proxys-page-leaves-a-hole-in-a-checkpoint.md)
+- [W2110: A restore gives up every store's checkpoint with the newest segment](w2110-a-lost-last-segment-gives-up-every-checkpoint.md)
+- [W2200: An interrupted funding is paid twice by following its own advice](w2200-an-interrupted-funding-is-paid-twice.md)
+- [W2205: `withdraw` calls a live stop order used up](w2205-withdraw-calls-a-live-stop-order-used-up.md)
+- [W2207: An admission that is submitted again is misreported](w2207-a-repeated-admission-is-misreported.md)
+- [W2208: A stop order that worked says that it did not](w2208-a-stop-order-that-worked-says-that-it-did-not.md)
+- [W2209: `--inbox` takes an account with a leading zero](w2209-an-inbox-takes-a-leading-zero.md)
+- [W2214: A second list of addresses with one number is silently ignored](w2214-a-second-list-with-one-number.md)
+- [W2302: Old disks pass for Complete, and a lost account's number goes to a stranger](w2302-a-complete-recovery-gives-numbers-out-again.md)
+- [W2303: A founding promises transfers that are lost](w2303-a-founding-promises-transfers-that-are-lost.md)
+- [W2306: Choosing again after `--accept-lost-history` founds a cluster without its history](w2306-choosing-again-drops-the-kept-stores.md)
+- [W2307: An abandoned `recover --keep-stores` spoils every store](w2307-an-abandoned-recovery-spoils-the-stores.md)
+- [W2400: An accent pays a batch before its date](w2400-an-accent-pays-a-batch-early.md)
+- [W2401: A list of direct deposits pays strangers](w2401-direct-deposits-pay-strangers.md)
+- [W2402: After a restore, a NACHA file pays what was handed on](w2402-a-restored-file-pays-its-rest.md)
+- [W2403: A return that is repeated before its payment goes to the rest](w2403-a-return-before-its-repeated-payment.md)
+- [W2404: One payment has a different trace number for each reader](w2404-two-traces-for-one-payment.md)
+- [W2405: Closing a window bounces the rest of a payroll](w2405-closing-a-window-bounces-a-payroll.md)
+- [W2406: Returns leave the wrong account, or are sent to be declined](w2406-returns-that-were-sent-to-be-declined.md)
+- [W2408: Statements that follow each other repeat entries](w2408-a-statement-has-entries-after-its-end.md)
+- [W2409: One window has two files under one name](w2409-one-window-has-two-files.md)
+- [W2410: A large window's batch count wraps](w2410-a-batch-count-wraps.md)
+- [W2411: A window's file breaks NACHA's rules, and drops what was sent](w2411-a-windows-file-breaks-nachas-rules.md)
+- [W2412: Searches miss accepted offers and declined returns](w2412-searches-miss-offers-and-declined-returns.md)
+- [W2413: camt.053 misplaces returns and the closing day](w2413-camt-053-misplaces-returns.md)
+- [W2414: An international batch stops a payroll](w2414-an-international-batch-stops-a-payroll.md)
+- [W2415: A final statement changes at `set-time`](w2415-a-final-statement-changes-at-set-time.md)
+- [W2500: The C++ library pays a key from before the upgrade again, if it is a hash](w2500-the-library-pays-an-old-hashed-key-again.md)
+- [W2501: A call that threw "did nothing" pays](w2501-a-call-that-threw-pays.md)
+- [W2508: The id of an `unknown` payment never leads to its verdict](w2508-a-pending-id-never-finds-its-payment.md)
+- [W2509: A good envelope is shown as `unreadable`](w2509-a-good-envelope-is-called-unreadable.md)
+- [W2512: One hostile door makes a credit look like the member's own call](w2512-a-door-makes-a-credit-look-like-an-own-call.md)
+- [W2600: A revoked key's holds and offers still pay](w2600-a-revoked-keys-holds-still-pay.md)
+- [W2601: Holds carry a key past its limit](w2601-holds-carry-a-key-past-its-limit.md)
+- [W2602: One member's return makes `audit` fail on a true journal](w2602-the-audit-fails-a-true-return.md)
+- [W2603: One old leap of the clocks makes a later `set-time` end all returns](w2603-an-old-leap-ends-later-returns.md)
+
+## Crashes and security holes
+- [C2105: A later `up` turns fresh hosts off](c2105-a-later-up-turns-fresh-hosts-off.md)
+- [C2201: A withdrawal brings a dismissed officer back](c2201-a-withdrawal-brings-a-dismissed-officer-back.md)
+- [C2202: Withdrawing the first list of addresses publishes it](c2202-a-withdrawal-publishes-the-abandoned-addresses.md)
+- [C2212: A withdrawal that skips numbers can undo a change](c2212-a-withdrawal-that-skips-numbers.md)
+- [C2300: A restore lifts stops, limits and the version, and pays before they can be repeated](c2300-a-restore-lifts-stops-and-limits.md)
+- [C2301: After a recovery the office has no delegation, so a restore brings dismissed officers back](c2301-a-second-restore-brings-dismissed-officers-back.md)
+- [C2305: A replaced root key still creates money](c2305-a-replaced-root-key-still-creates-money.md)
+- [C2407: A refused file tells the balance to a token without `read`](c2407-a-refusal-tells-the-balance.md)
+- [C2506: A payee can work out the payer's book and idempotency key](c2506-a-payee-learns-the-payers-key.md)
+
+## Stalls by hostile seats
+- [S2507: One member's false returns stall another member's feed](s2507-false-returns-stall-another-members-feed.md)
+
+## Rebuilds that stop
+- [R2100: A kill leaves an empty folder, which `recover` takes for a missing volume](r2100-a-kill-leaves-an-empty-folder.md)
+- [R2104: The container program loses hosts, or leaves an intruder's files](r2104-the-container-program-loses-hosts.md)
+- [R2107: One failed sync leaves `store_failing` on](r2107-one-failed-sync-leaves-store-failing-on.md)
+- [R2108: Two seats share one bucket, unseen](r2108-two-seats-share-one-bucket-unseen.md)
+- [R2109: Turning fresh hosts off loses a host](r2109-turning-fresh-hosts-off-loses-a-host.md)
+
+## Requests that are never answered
+- [G2203: Images that are older than the ledger stop every payment](g2203-old-images-stop-a-raised-ledger.md)
+- [G2204: The stop order of a key with named rights cannot be withdrawn](g2204-a-narrowed-keys-stop-order-cannot-be-withdrawn.md)
+- [G2206: `raise-version --ignore-seat` forgets that flag](g2206-raise-version-drops-ignore-seat.md)
+- [G2210: A signer cannot ask for a PIN, or open `/dev/stdout`](g2210-signers-cannot-use-the-terminal-or-their-output.md)
+- [G2211: A packaged gateway cannot read a key that root makes](g2211-a-packaged-gateway-cannot-read-a-new-key.md)
+- [G2213: A hole in history keeps every window unsettled](g2213-a-hole-keeps-every-window-unsettled.md)
+- [G2215: Another key's stop keeps a sound key from being narrowed](g2215-an-old-stop-keeps-a-key-from-being-narrowed.md)
+- [G2502: A statement that is under way while a page of the tree closes is never answered](g2502-a-late-statement-is-never-answered.md)
+- [G2503: A payment whose answer was lost waits behind statements](g2503-a-lost-answer-waits-behind-statements.md)
+- [G2504: A key that waits for a minute leaves the cache](g2504-a-waiting-key-leaves-the-cache.md)
+- [G2505: A door answers a dead connection](g2505-a-door-answers-a-dead-connection.md)
+- [G2510: With a lost envelope key, a retry gets no verdict](g2510-a-retry-gets-no-verdict-without-the-envelope-key.md)
+- [G2511: On a slow link, the payer is never told that its offer was accepted](g2511-an-offers-end-is-never-told-on-a-slow-link.md)
+- [G2513: Waiting offers take every connection of a small gateway](g2513-waiting-offers-take-every-connection.md)
+
+## Faults in tests and guides
+- [T2304: A recovery wants the console's key, and leaves the envelope keys behind](t2304-a-recovery-wants-or-drops-a-key.md)
+- [T2604: The test of the version 3 fixture depends on the date](t2604-a-fixtures-test-depends-on-the-date.md)
