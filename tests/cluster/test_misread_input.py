@@ -76,7 +76,8 @@ def test_a_slip_makes_no_member_and_shares_no_key(cluster):
     assert cluster.json("audit").items() >= {"operator_orders": 6, "stop_orders": 1}.items()
 
 
-def test_an_audit_takes_no_date_for_a_position_and_says_what_it_did_not_compare(cluster):
+def test_an_audit_takes_no_date_for_a_position_and_says_what_it_did_not_compare(new_cluster):
+    cluster = new_cluster(version=2)  # where the clerk reads no balances
     cluster.run("transfer", 0, 1, 5)
     for flag in ("--from", "--to"):
         assert "write 2027-01-08 for the date" in cluster.run("audit", flag, "20270108", check=False).stderr
