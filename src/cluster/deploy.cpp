@@ -342,7 +342,7 @@ Expected<Motion> deploy(ClusterPlan plan, const std::optional<fs::path>& images,
                         : carry_images(ancestor->cluster, *draft, ancestor->directory.images(), directory.images());
   if (!list && !images) return failure("{}: name the images to run with --images", list.error().message);
   KEELHOLD_TRY(list);
-  KEELHOLD_TRY(check_runs_version(*list, directory.images(),
+  KEELHOLD_TRY(check_runs_version(*draft, *list, directory.images(),
                                   ancestor != nullptr ? std::max(ancestor->terms.version, first_version_to_keep_closed)
                                                       : plan.ledger_version));
   Founding matter{{to_toml(plan), keys->console}, *list};

@@ -85,7 +85,7 @@ Expected<> check_runs_the_ledger(const Cluster& cluster, const ClusterDirectory&
   const auto terms = load_recovery_terms(cluster, directory);
   KEELHOLD_TRY(terms);
   const LedgerVersion founded = terms->has_value() ? terms->value().version : cluster.opening_version();
-  return check_runs_version(list, directory.images(), std::max({reported, *noted, founded}));
+  return check_runs_version(cluster, list, directory.images(), std::max({reported, *noted, founded}));
 }
 
 Expected<> check_images_can_run(const ClusterDirectory& directory, const Survey& survey,

@@ -292,9 +292,12 @@ Expected<LedgerVersion> newest_version_run_by(const ImageList& list, const fs::p
   return newest;
 }
 
-Expected<> check_runs_version(const ImageList& list, const fs::path& store, LedgerVersion version) {
+Expected<> check_runs_version(const Cluster& cluster, const ImageList& list, const fs::path& store,
+                              LedgerVersion version) {
   const auto newest = newest_version_run_by(list, store);
   KEELHOLD_TRY(newest);
+  if (*newest >= version && *newest < 4 && cluster.opening_version() != first_ledger_version)
+    return failure("these images cannot read a genesis file that states a version: name a later release's");
   if (*newest >= version) return {};
   return failure(
       "these images run the ledger only up to version {}, so at version {} they would stop every payment: "

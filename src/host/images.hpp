@@ -56,8 +56,8 @@ Expected<> check_runnable(const std::filesystem::path& source, bool is_drill);
 
 // The newest version of the ledger that every program of the list runs. The store must have them.
 Expected<LedgerVersion> newest_version_run_by(const ImageList& list, const std::filesystem::path& store);
-// Fails unless that is `version` or a later one.
-Expected<> check_runs_version(const ImageList& list, const std::filesystem::path& store,
+// Fails unless that is `version` or a later one, and they can read the cluster's genesis file.
+Expected<> check_runs_version(const Cluster& cluster, const ImageList& list, const std::filesystem::path& store,
                               LedgerVersion version);
 
 // Puts a signed list in force if the store has its very programs, and removes those that it leaves out.

@@ -39,8 +39,14 @@ def test_older_images_are_approved_only_until_the_raise(new_cluster, scratch):
     assert "only up to version 3" in cluster.run("up", "--detach", "--images", scratch / "third", check=False).stderr
 
 
+def test_images_that_cannot_read_the_genesis_file_are_refused(new_cluster, scratch):
+    old = small_images(scratch / "old", "old", marks=OF_0_4_0)
+    assert "cannot read a genesis file" in attempt(new_cluster(version=3), "approve-images", "--images", old)["error"]
+
+
 def test_the_version_is_not_raised_beyond_the_approved_images(new_cluster, scratch):
-    cluster, other = new_cluster(version=3), scratch / "other"
+    cluster, other = new_cluster(version=2), scratch / "other"
+    cluster.raise_version(3)
     join(cluster.dir, other)
     shutil.copytree(cluster.dir / "keys", other / "keys", dirs_exist_ok=True)
     admin("approve-images", "--dir", cluster.dir, "--images", small_images(scratch / "old", "old", marks=OF_0_4_0))
