@@ -19,4 +19,6 @@ Only the last option was built. The others were argued.
 
 Each signer in a page also has its own share of the 32 searches. In one line, claims of lost history would have kept an honest member's waiting until the deadline.
 
-**Left.** A true return still costs one query, with no budget. An outage of history counts against honest members too: after a page has waited 10 s in vain, their returns are `unchecked` for 70 s. Each hostile member has its own tenth.
+**A mistake.** At first each page charged its own wait. A model that tried the fix stopped the doors once for 12 s beside eight readers, and true returns were still `unchecked` 429 s later. Each stretch of time is now charged once.
+
+**Left.** A true return still costs one query, with no budget. Any outage counts against honest members too: after pages have waited 10 s in vain, their returns are `unchecked` for 70 s. Each hostile member has its own tenth.

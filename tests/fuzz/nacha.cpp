@@ -30,7 +30,7 @@ void run_nacha(ByteView input) {
   KEELHOLD_ASSERT(rest && std::ranges::equal(rest->entries(), file->entries(), {}, &nacha::FileEntry::records,
                                              &nacha::FileEntry::records));
   std::ranges::fill(report.fates, nacha::Fate{nacha::Status::declined, Verdict::credit_closed});
-  KEELHOLD_ASSERT(nacha::returns_file(*file, report).has_value());
+  KEELHOLD_ASSERT(!nacha::returns_file(*file, report).value().empty());
 }
 
 std::vector<Bytes> nacha_examples() {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/allowance.hpp"
 #include "base/runtime.hpp"
@@ -17,12 +19,15 @@ class ClaimBudgets {
 
   bool allows(MemberId member) const {
     const auto found = budgets_.find(member);
-    return found == budgets_.end() || found->second.allows(now());
+    return found == budgets_.end() || found->second.allowance.allows(now());
   }
 
-  // For the time that a reader has waited, and then had no true claim.
-  void charge(MemberId member, Duration wasted) {
-    budgets_.try_emplace(member, price * burst).first->second.spend(now(), price * wasted);
+  // For the time that a reader has waited, and then had no true claim. Readers that waited together count
+  // once.
+  void charge(MemberId member, Time since) {
+    Budget& budget = budgets_[member];
+    const Time charged_to = std::exchange(budget.charged_to, now());
+    budget.allowance.spend(now(), price * (now() - std::max(since, charged_to)));
   }
 
  private:
@@ -31,8 +36,13 @@ class ClaimBudgets {
   // Enough to refute a few claims in a long feed, at a round trip for each doubling of it.
   static constexpr Duration burst = 2s;
 
+  struct Budget {
+    Allowance allowance{price * burst};
+    Time charged_to;
+  };
+
   Runtime& runtime_;
-  std::map<MemberId, Allowance> budgets_;
+  std::map<MemberId, Budget> budgets_;
 };
 
 }  // namespace keelhold

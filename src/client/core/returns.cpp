@@ -67,8 +67,8 @@ void search_more(const std::shared_ptr<Check>& check, MemberId signer) {
     auto next = claims.waiting.extract(claims.waiting.begin());
     auto take = [check, signer, &claims, &budgets,
                  returns = std::move(next.mapped())](const ReadReply<PageEntry>& proved) {
-      const Duration waited = budgets.now() - std::exchange(claims.accounted_to, budgets.now());
-      if (!compare(returns, proved, check->doubts) && !check->is_one_entry) budgets.charge(signer, waited);
+      const Time since = std::exchange(claims.accounted_to, budgets.now());
+      if (!compare(returns, proved, check->doubts) && !check->is_one_entry) budgets.charge(signer, since);
       --claims.searches;
       search_more(check, signer);
     };

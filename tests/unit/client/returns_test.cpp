@@ -156,5 +156,20 @@ TEST_F(FalseReturns, ThatNameLostHistoryCostOneTimeoutAndHideNoOtherMembersRetur
   EXPECT_LT(in(0s) - start, 15s) << "of simulated time";
 }
 
+TEST_F(FalseReturns, AreSuspectedNoLongerForAStallThatManyReadersShared) {
+  const std::array two{alone(last).front(), alone(own).front()};
+  const auto sound = service.manners;
+  for (Manners& manners : service.manners) manners.tamper = [](FromDoor& /*message*/) { return false; };
+  std::vector<ReturnDoubts> told;
+  for (int reader = 0; reader < 8; ++reader)
+    check_returns(*gateway(), two, in(10s), [&](const ReturnDoubts& doubts) { told.push_back(doubts); });
+  run_for(12s);
+  ASSERT_EQ(told.size(), 8U);
+  EXPECT_EQ(told.back().at(last), ReturnDoubt::unchecked);
+  service.manners = sound;
+  run_for(90s);
+  EXPECT_EQ(doubts_about(two), ReturnDoubts{});
+}
+
 }  // namespace
 }  // namespace keelhold::fakes
