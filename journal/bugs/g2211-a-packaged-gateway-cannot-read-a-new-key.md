@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_a_packaged_gateway_gets_the_keys_that_root_makes_in_its_home`.
+
+**Open.** The health check passes without the listed key. `test_a_gateway_without_its_listed_envelope_key_is_not_healthy`, in `test_open_bugs_of_members.py` (*soak*), is expected to fail.

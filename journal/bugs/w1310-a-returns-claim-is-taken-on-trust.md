@@ -21,3 +21,5 @@ The ledger's rule bounds the sum of all returns of a position by each one's clai
 Receipts and the audit's export still show the entry as it was written.
 
 **Tests.** `Returns.*`, and `test_it_is_shown_as_a_transfer_in_every_interface`. Mutants `return-claim-*`.
+
+**Open.** The ledger itself still takes the false return. `test_the_ledger_takes_no_return_beyond_its_payment`, in `test_open_bugs_of_members.py` (*soak*), is expected to fail.

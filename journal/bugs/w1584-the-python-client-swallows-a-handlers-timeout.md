@@ -17,3 +17,5 @@
 **Limits.** A handler that deletes its arguments is not recognized. And the standard library itself drops an `OSError` during a connect, if the host has a further address that works.
 
 **Tests.** `test_a_handlers_exception_is_not_taken_for_the_gateways_trouble` and `test_nor_is_one_that_the_parser_has_wrapped`.
+
+**Open.** A handler that deletes its arguments is not recognized. `test_the_exception_of_a_handler_that_deletes_its_arguments_ends_the_call`, in `test_open_bugs_of_members.py` (*soak*), is expected to fail.

@@ -22,3 +22,5 @@ A first version still asked that the trace number begin with the routing number,
 **What is left.** A return is still matched by today's numbers if the search finds no rival. The rival may have gone through ACH, or lie before both the return's effective date and the payment that was found. Only the listings' history would tell.
 
 **Test.** `test_no_return_guesses_whose_routing_number_it_names`.
+
+**Open.** The case whose rival went through ACH. `test_a_return_does_not_go_to_the_new_holder_of_its_routing_number`, in `test_open_bugs_of_files.py` (*soak*), is expected to fail.

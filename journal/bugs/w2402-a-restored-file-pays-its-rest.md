@@ -12,3 +12,5 @@
 A file of returns alone needs none. So a return that went to the rest in a lost run is paid if an equal payment has come through the ledger since, unless `--earlier` names that rest.
 
 **Test.** `test_what_was_handed_on_before_a_restore_is_not_paid_after_it`, `NachaFiles.EarlierFilesSayWhichEntriesWereHandedOn`, `spec/nacha_restore.py`.
+
+**Open.** A file of returns alone is paid though it was handed on. `test_a_return_that_was_handed_on_before_a_restore_is_not_paid_after_it`, in `test_open_bugs_of_recovery.py` (*soak*), is expected to fail.

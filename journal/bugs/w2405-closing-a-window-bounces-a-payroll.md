@@ -11,3 +11,5 @@
 **Cost.** A file that lives on the open window's credit takes a round trip for each 140 entries. The part in flight is still declined.
 
 **Test.** `test_the_payers_trouble_declines_one_part_and_leaves_the_others_open`, `NachaFiles.TheOpenWindowsCreditIsNoSureRoom`.
+
+**Open.** The part in flight is declined. `test_the_payers_passing_trouble_declines_no_entry_for_good`, in `test_open_bugs_of_files.py` (*soak*), is expected to fail.

@@ -13,3 +13,5 @@
 **Left.** A read of the folder that fails is logged, and its envelopes are still shown as `unreadable`.
 
 **Tests.** `RoutedPayments.AnEnvelopeUnderANewKeyOpensJustAfterOneUnderALostKey`.
+
+**Open.** A folder that cannot be read makes envelopes `unreadable`. `test_a_folder_of_keys_that_cannot_be_read_makes_no_envelope_unreadable`, in `test_open_bugs_of_members.py` (*soak*), is expected to fail.

@@ -19,3 +19,5 @@ Both are now refused (`TypedRows.NorIfTheCutsFillEveryRow`, `TypedRows.DittoMark
 **What remains.** An amount without decimals that is cut so that its row is full looks like any other row. A subtotal that is stale, or sorted away from its group, and has a name and an account, is no different from a payment. Only a control total catches it.
 
 **Tests.** `SumRows.ALoneRoundSubtotalNeedsNoSecondSign`, `TypedRows.*`, `test_pay_file.py`. `SumRows.OtherFilesHaveNone` had demanded that 100, 200, 300, 400 be paid.
+
+**Open.** A stale subtotal and a cut amount are paid. `test_a_misread_row_is_not_paid_without_a_control_total`, in `test_open_bugs_of_files.py` (*soak*), is expected to fail.
