@@ -12,3 +12,5 @@
 **Cost.** Every recovery takes one more motion of the root's. Its images must be of this release. An earlier release cannot read its founding motion, though its gateways still read the genesis file.
 
 **Tests.** `ClosedLedgers.*` at each version, and `test_a_recovered_ledger_is_closed.py`. Mutants `closed-ledger-*`.
+
+A model that tried this fix found that the withdrawal of an opening said `withdrawn` although the opening had come first. It is now an order of its own, and `submit` then reads whether the ledger is closed: `test_the_withdrawal_of_an_opening_says_whether_it_came_first`.

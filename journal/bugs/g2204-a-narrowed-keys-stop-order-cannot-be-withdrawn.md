@@ -11,3 +11,5 @@
 **Cost.** Proposing reads up to 2^20 entries.
 
 **Tests.** `test_a_stop_orders_withdrawal_keeps_the_keys_rights`.
+
+A model that tried this fix found that it gave the old key's rights to a key that another gateway had, which could widen that one. A key that is in use now needs `--rights`.

@@ -51,7 +51,8 @@ void end_hold(State& state, const Hold& hold, Entry& right, Amount paid = 0) {
   if (const auto terms = state.hold_terms.extract(hold.position)) {
     const auto& [position, is_offer, window, key] = terms.mapped();
     if (is_offer) --state.offers_like(hold);
-    if (state.version >= 4 || window == state.open_window) charge(state.named_key(key), __int128{paid} - hold.amount);
+    if (state.version >= 4 || window == state.open_window)
+      charge(state.named_key(key), __int128{paid} - hold.amount);
   }
   reserve(state, hold.debit, hold.credit, hold.amount, -1);
   state.holds.erase(hold);

@@ -50,7 +50,8 @@ Expected<std::size_t> check_number_is_free(const Cluster& cluster, const Cluster
   }
   if (beyond < cluster.weak_quorum()) return confirming;
   return failure(
-      "the hosts have a later list of addresses than this directory: copy `address-list` here from a warden's "
+      "the hosts have a later list of addresses than this directory: copy `address-list` here from a "
+      "warden's "
       "home, and run this again");
 }
 

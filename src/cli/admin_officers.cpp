@@ -162,7 +162,8 @@ Expected<> submit_delegation(const Cluster& cluster, const SignedDelegation& nex
   if (!result) {
     output.json["outcome"] = "unknown";
     return failure(
-        "the outcome is unknown ({}). Doors refuse it if a later one is in force, and {}. Otherwise ask again "
+        "the outcome is unknown ({}). Doors refuse it if a later one is in force, and {}. Otherwise ask "
+        "again "
         "by {}",
         result.error().message, needs_version_3, to_ask_again);
   }
@@ -176,8 +177,8 @@ Expected<> submit_delegation(const Cluster& cluster, const SignedDelegation& nex
   const ClusterDirectory directory(options.directory);
   if (const auto noted = note_delegation(directory, next); !noted) {
     output.json["outcome"] = "unknown";
-    return failure("it is in force, but `recover` would not know ({}): ask again by {}", noted.error().message,
-                   to_ask_again);
+    return failure("it is in force, but `recover` would not know ({}): ask again by {}",
+                   noted.error().message, to_ask_again);
   }
   output.say("Delegation {} is in force {} journal position {}.", delegation.number,
              result->disposition == Disposition::executed ? "from" : "already, since before",
@@ -211,8 +212,8 @@ Expected<Matter> outbid_delegation(const Cluster& cluster, const DraftOptions& o
     if (staff->number >= abandoned.number)
       return failure("that delegation is outdated already, and can do nothing");
     if (abandoned.number > staff->number + 1) {
-      KEELHOLD_TRY(
-          note_withdrawn_numbers(cluster, ClusterDirectory(options.directory), {.delegation = abandoned.number}));
+      KEELHOLD_TRY(note_withdrawn_numbers(cluster, ClusterDirectory(options.directory),
+                                          {.delegation = abandoned.number}));
     }
     // Under a higher number it would also undo a dismissal that takes this one meanwhile.
     return changed(*staff, {.number = abandoned.number});

@@ -59,8 +59,16 @@ Expected<Matter> withdraw_opening(const Cluster& cluster, const DraftOptions& op
     KEELHOLD_TRY(closure);
     if (!closure->is_closed) return failure("too late: the ledger is open, and only a recovery closes it");
     // This read shows who must sign.
-    return desk.next_serial().map([](u64 serial) -> Matter { return order_to_spend(serial); });
+    return desk.next_serial().map([](u64 serial) -> Matter { return order_to_keep_closed(serial); });
   });
+}
+
+Expected<> check_still_closed(OperatorDesk& desk, Output& output) {
+  const auto closure = read_closure(desk);
+  if (!closure) return report_unknown(closure.error(), output);
+  if (closure->is_closed) return {};
+  note_outcome(Disposition::undone, closure->position, output);
+  return failure("too late: the ledger is OPEN, and only a recovery closes it");
 }
 
 Expected<> check_not_held_back(const NumberedAction& action, OperatorDesk& desk) {

@@ -44,7 +44,8 @@ Expected<Matter> not_sent(u64 serial, const Error& trouble, Output& output) {
   if (serial == 0) return failure("the order was not sent: {}", trouble.message);
   output.json["outcome"] = "unknown";
   return failure(
-      "the order was not sent this time, and an earlier copy may have been ({}): ask again by running this again",
+      "the order was not sent this time, and an earlier copy may have been ({}): ask again by running this "
+      "again",
       trouble.message);
 }
 
@@ -384,19 +385,19 @@ Action revoke_gateway_command(CLI::App& command) {
   const auto serial = add_serial(command, "Make it the order with this number, and no stop order");
   auto gateway = std::make_shared<GatewayId>();
   add_number(command, "--gateway", *gateway, "Its number")->required();
-  return motion_action(command,
-                       [serial, gateway, &command](const Cluster& cluster, const DraftOptions& options,
-                                         Output& output) -> Expected<Matter> {
-                         if (*serial != 0)
-                           return draft_order(command, {*serial, RevokeGateway{*gateway}}, cluster, options, output);
-                         return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<Matter> {
-                           const auto report =
-                               must_exist(desk.gateway(*gateway), "gateway", *gateway, desk, output);
-                           KEELHOLD_TRY(report);
-                           return StopMotion{StopGateway{*gateway, report->admissions,
-                                                         report->stopped ? report->last_stop : no_position}};
-                         });
-                       });
+  return motion_action(
+      command,
+      [serial, gateway, &command](const Cluster& cluster, const DraftOptions& options,
+                                  Output& output) -> Expected<Matter> {
+        if (*serial != 0)
+          return draft_order(command, {*serial, RevokeGateway{*gateway}}, cluster, options, output);
+        return with_desk(cluster, options, [&](OperatorDesk& desk) -> Expected<Matter> {
+          const auto report = must_exist(desk.gateway(*gateway), "gateway", *gateway, desk, output);
+          KEELHOLD_TRY(report);
+          return StopMotion{
+              StopGateway{*gateway, report->admissions, report->stopped ? report->last_stop : no_position}};
+        });
+      });
 }
 
 }  // namespace keelhold::cli

@@ -216,10 +216,9 @@ bool has_reached(LedgerVersion version, const Cluster& cluster, const AdminOptio
   return version <= ledger_of(survey.thresholds, survey.seats).value_or(LedgerReport{}).version;
 }
 
-Expected<> report_reached(LedgerVersion version, Position position, Output& output) {
+void report_reached(LedgerVersion version, Position position, Output& output) {
   note_outcome(Disposition::already, position, output);
-  output.say("The ledger has reached version {} already, so the order changed nothing.", version);
-  return {};
+  output.say("The ledger has reached version {} already, so the order only spent its serial.", version);
 }
 
 Expected<> submit_order(const Cluster& cluster, const Motion& motion, const AdminOptions& options,
@@ -274,9 +273,12 @@ Expected<> submit_order(const Cluster& cluster, const Motion& motion, const Admi
                  [&](const Executed& executed) -> Expected<> {
                    const auto* raise = std::get_if<RaiseVersion>(&order.action);
                    if (raise != nullptr && executed.result.verdict != Verdict::ok &&
-                       has_reached(raise->version, cluster, options))
-                     return report_reached(raise->version, executed.result.position, output);
-                   KEELHOLD_TRY(report(order, executed, output));
+                       has_reached(raise->version, cluster, options)) {
+                     report_reached(raise->version, executed.result.position, output);
+                   } else {
+                     if (is_to_keep_closed(order)) KEELHOLD_TRY(check_still_closed(desk, output));
+                     KEELHOLD_TRY(report(order, executed, output));
+                   }
                    warn_of_caps(order, desk, output);
                    return note_version(ClusterDirectory(options.directory), motion);
                  }},

@@ -126,10 +126,10 @@ void warn_of_caps(const NumberedMotion& order, OperatorDesk& desk, Output& outpu
   const auto* settle = std::get_if<SettleWindow>(&order.action);
   if (settle == nullptr) return;
   if (const auto named = name_members_over_caps(desk, settle->window, output); !named) {
-    const std::string warning =
-        fmt::format("it is not known whether that puts a member above its cap, since the window's totals cannot "
-                    "be read ({}). See `keelhold admin show-members` once it is settled",
-                    named.error().message);
+    const std::string warning = fmt::format(
+        "it is not known whether that puts a member above its cap, since the window's totals cannot "
+        "be read ({}). See `keelhold admin show-members` once it is settled",
+        named.error().message);
     output.json["warning"] = warning;
     output.say("WARNING: {}.", warning);
   }

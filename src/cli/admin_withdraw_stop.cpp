@@ -68,6 +68,11 @@ class Withdrawal {
     const AdmitGateway admit{gateway.gateway, gateway.member, new_key_.key};
     const auto& [given, max_paid] = new_key_.narrowing;
     if (given) return AdmitWithRights{admit, gateway.last_stop, {*given, max_paid}};
+    // The old key's rights would replace that one's, under every number that has it.
+    const auto holder = desk_.find_key({new_key_.key, ~gateway.member, gateway.gateway});
+    KEELHOLD_TRY(holder);
+    if (const std::optional<GatewayReport>& other = *holder)
+      return failure("gateway {} has or had that key: make a new one, or give --rights", other->gateway);
     const auto found = desk_.rights_named_for(gateway.key, max_entries_searched);
     if (!found)
       return failure("cannot read the key's rights ({}): run this again, or give --rights",

@@ -246,7 +246,8 @@ std::string DetailedExport::row(Position position, const Entry& entry, ByteView 
   std::visit(cells, entry.tail);
   const std::string book_and_id = sees_first_side ? take_first_side(entry, cells) : ",";
   // No entry says so, and a replay must know it.
-  if (position == 0 && opening_version_ != first_ledger_version) cells.add("opening_version", opening_version_);
+  if (position == 0 && opening_version_ != first_ledger_version)
+    cells.add("opening_version", opening_version_);
   const SequenceNumber sequence = sees_first_side ? entry.first.sequence : entry.second.sequence;
   const std::array line{std::to_string(position),
                         exact_time(entry.time),

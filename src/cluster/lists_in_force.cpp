@@ -78,14 +78,23 @@ Expected<> check_runs_the_ledger(const Cluster& cluster, const ClusterDirectory&
         "({}): run this where `keelhold status` works",
         *newest, surveyor.error().message);
   }
-  const LedgerVersion reported = reported_version(surveyor->survey(survey_limit)).value_or(0);
+  const auto reported = reported_version(surveyor->survey(survey_limit));
+  if (!reported) {
+    return failure(
+        "these images run the ledger only up to version {}, and no replica says what its version is: run "
+        "`approve-images` while the cluster serves",
+        *newest);
+  }
   // The wardens hear of a raise only a moment later.
   const auto noted = noted_version(cluster.id(), directory);
   KEELHOLD_TRY(noted);
   const auto terms = load_recovery_terms(cluster, directory);
   KEELHOLD_TRY(terms);
-  const LedgerVersion founded = terms->has_value() ? terms->value().version : cluster.opening_version();
-  return check_runs_version(cluster, list, directory.images(), std::max({reported, *noted, founded}));
+  if (terms->has_value()) {
+    return failure("these images run the ledger only up to version {}, and cannot read a recovery by this release",
+                   *newest);
+  }
+  return check_runs_version(cluster, list, directory.images(), std::max({*reported, *noted, cluster.opening_version()}));
 }
 
 Expected<> check_images_can_run(const ClusterDirectory& directory, const Survey& survey,

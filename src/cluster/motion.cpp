@@ -116,8 +116,16 @@ NumberedMotion order_to_spend(u64 serial) {
   return {serial, OpenAccounts{}};
 }
 
+NumberedMotion order_to_keep_closed(u64 serial) {
+  return {serial, OpenAccounts{.institution = 1}};
+}
+
+bool is_to_keep_closed(const NumberedMotion& order) {
+  return encode(order) == encode(order_to_keep_closed(order.serial));
+}
+
 bool only_spends_serial(const NumberedMotion& order) {
-  return encode(order) == encode(order_to_spend(order.serial));
+  return is_to_keep_closed(order) || encode(order) == encode(order_to_spend(order.serial));
 }
 
 bool keeps_enough_operators(const std::vector<PublicKey>& operators, const Genesis& known) {

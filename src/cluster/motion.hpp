@@ -84,6 +84,9 @@ Matter matter_under(const Delegation& in_force, Matter matter);
 // An order that changes nothing, and so only keeps every other order from having its serial. The ledger
 // journals it as an invalid opening of no accounts.
 NumberedMotion order_to_spend(u64 serial);
+// The same, to withdraw the opening of a recovered ledger.
+NumberedMotion order_to_keep_closed(u64 serial);
+bool is_to_keep_closed(const NumberedMotion& order);
 bool only_spends_serial(const NumberedMotion& order);
 
 struct Motion {

@@ -197,6 +197,8 @@ Lines describe(const StopMotion& stop) {
 
 Lines describe(const NumberedMotion& order) {
   const auto& [serial, action] = order;
+  if (is_to_keep_closed(order))
+    return {fmt::format("WITHDRAW every order to open the ledger, by using number {} for nothing.", serial)};
   if (only_spends_serial(order))
     return {
         fmt::format("WITHDRAW any other order with number {}, by using that number for nothing.", serial)};

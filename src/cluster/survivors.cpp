@@ -336,7 +336,8 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
                           sink);
   if (!salvaged || salvaged->terms.delegation.number >= restated->noted) return salvaged;
   return failure(
-      "{} is not signed for this cluster, and the disks lack it: put the cluster's founding.motion beside it, or "
+      "{} is not signed for this cluster, and the disks lack it: put the cluster's founding.motion beside "
+      "it, or "
       "give its motion as --delegation",
       lost.delegation().string());
 }

@@ -191,7 +191,8 @@ void Model::learn_key(uint64_t gateway, const std::string& key) {
 void Model::make_holds_due(uint64_t revoked) {
   const Gateway& gateway = gateways_[revoked];
   for (auto& [position, hold] : holds_) {
-    const bool has_signed = hold.signing_key == gateway.key && (!gateway.key.empty() || hold.signer == revoked);
+    const bool has_signed =
+        hold.signing_key == gateway.key && (!gateway.key.empty() || hold.signer == revoked);
     if (accounts_[hold.transfer.debit].member != gateway.member || (hold.signer && !has_signed)) continue;
     hold_ranks_.erase(hold.rank);
     std::get<1>(hold.rank) = std::min<Wide>(std::get<1>(hold.rank), time_);

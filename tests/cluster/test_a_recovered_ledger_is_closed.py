@@ -9,6 +9,7 @@ from harness.alarms import begins_and_ends
 from harness.gateway import dated_key
 from harness.images import small_images
 from harness.machines import Machines, admin, join, make_key
+from harness.motions import attempt, outcome, signed
 from harness.programs import from_json
 from harness.stores import store_of
 
@@ -117,6 +118,18 @@ def test_images_that_cannot_keep_the_ledger_closed_are_refused(new_cluster, scra
     cluster.down()
     small_images(old := scratch / "old", "old", marks="keelhold_runs_ledger_3_")
     assert "only up to version 3" in cluster.run("recover", "--images", old, check=False).stderr
+    cluster.run("recover")
+    cluster.up()
+    assert "only up to version 3" in attempt(cluster, "approve-images", "--images", old)["error"]
+
+
+def test_the_withdrawal_of_an_opening_says_whether_it_came_first(cluster):
+    cluster.down()
+    cluster.run("recover")
+    cluster.up(opens=False)
+    for first, outcomes in (1, ["withdrawn", "undone"]), (0, ["ok", "undone"]):
+        motions = [opening := signed(cluster, "open-ledger"), signed(cluster, "withdraw", opening)]
+        assert [outcome(cluster, "submit", motions[which]) for which in (first, 1 - first)] == outcomes
 
 
 def test_a_root_key_is_not_replaced_while_it_is_an_officer(cluster, scratch, request):

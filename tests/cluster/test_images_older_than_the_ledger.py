@@ -36,6 +36,7 @@ def test_older_images_are_approved_only_until_the_raise(new_cluster, scratch):
     assert "only up to version 3" in refusal("submit", early)
     noted.rename(cluster.dir / "version.motion")
     cluster.down()
+    (cluster.dir / "version.motion").unlink()  # as after a raise by 0.4.0
     assert "only up to version 3" in cluster.run("up", "--detach", "--images", scratch / "third", check=False).stderr
 
 

@@ -6,6 +6,7 @@ from harness import Shape, check_records, keelhold, wait_until
 from harness.cluster import NEWEST_VERSION
 from harness.listings import ROUTING, list_member
 from harness.machines import admin
+from harness.motions import attempt
 
 BANK = Shape(accounts=16, gateways=8, institutions=4, opening_balance=1_000_000)
 
@@ -36,13 +37,14 @@ def test_a_new_ledger_holds_a_cap_through_a_settlement_and_needs_no_raise(new_cl
 
 def test_status_names_what_an_old_version_costs(new_cluster):
     cluster = new_cluster(shape=BANK, version=2)
+    wait_until("a raise by two is sent", lambda: attempt(cluster, "raise-version", "--to", 4)["outcome"] == "invalid")
     for version, costs in (3, ["above its cap", "revoked key's holds"]), (4, ["revoked key's holds"]):
-        said = wait_until("status has the version", lambda: f"ledger version {version - 1}," in (text := cluster.run("status").stdout) and text)
+        shown = f"ledger version {version - 1},"
+        said = wait_until("status has the version", lambda: shown in (text := cluster.run("status").stdout) and text)
         assert [cost for cost in ("above its cap", "revoked key's holds") if cost in said] == costs
         cluster.raise_version(version)
         wait_until("status has the next", lambda: (cluster.status()["ledger"] or {}).get("version") == version)
-        wait_until("a second raise changes nothing", lambda: admin(
-            "raise-version", "--to", version, "--dir", cluster.dir, check=False).get("outcome") == "already")
+        wait_until("a second raise changes nothing", lambda: attempt(cluster, "raise-version", "--to", version)["outcome"] == "already")
     cluster.down()
     assert "made with --ledger-version 2" in cluster.run("up", "--detach", "--ledger-version", 4, check=False).stderr
 

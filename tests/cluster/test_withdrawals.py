@@ -100,6 +100,9 @@ def test_a_stop_orders_withdrawal_keeps_the_keys_rights(cluster):
         said = cluster.json("rights", "--gateway", 0, "--key", file)
         assert (said["rights"], said.get("max_paid")) == (rights, limit)
 
+    stop = signed(cluster, "revoke-gateway", "--gateway", 4)
+    assert "gateway 0 has or had that key" in attempt(cluster, "withdraw", stop, "--public-key", key)["error"]
+
     stop = signed(cluster, "revoke-gateway", "--gateway", 0)
     withdrawal = signed(cluster, "withdraw", stop, "--public-key", new_key(cluster)[1])
     assert [outcome(cluster, "submit", motion) for motion in (stop, withdrawal)] == ["ok", "invalid"]

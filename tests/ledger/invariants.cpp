@@ -186,7 +186,8 @@ class OwnBooks {
   void end_holds(const Entry& revocation) {
     const PublicKey& key = keys_.at(std::get<tail::Revocation>(revocation.tail).gateway);
     for (auto& [position, hold] : holds_) {
-      if (hold.first_member != revocation.first_member || (signers_.contains(position) && signers_[position] != key))
+      if (hold.first_member != revocation.first_member ||
+          (signers_.contains(position) && signers_[position] != key))
         continue;
       Time& expires_at = std::get<tail::Hold>(hold.tail).expires_at;
       expiries_.erase({expires_at, position});

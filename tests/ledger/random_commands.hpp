@@ -14,8 +14,8 @@ class RandomCommands {
 
   void step();
 
-  // Something that honest members and careful operators seldom do: lowers a quota below its use, sets the time
-  // back and forth, or signs false claims.
+  // Something that honest members and careful operators seldom do: lowers a quota below its use, sets the
+  // time back and forth, or signs false claims.
   void unruly_step();
 
   bool recovers = true;

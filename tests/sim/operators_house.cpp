@@ -41,7 +41,7 @@ NumberedAction Operators::draw_clearing_order() {
   const u64 choice = random_.below(100);
   const MemberId member = draw_member();
   if (world_.plan.shape.opening_version < newest_ledger_version && choice % 4 == 0)
-    return RaiseVersion{newest_ledger_version};
+    return RaiseVersion{choice % 8 == 0 ? LedgerVersion{3} : newest_ledger_version};
   if (world_.plan.shape.opening_version >= 3 && choice % 3 == 0) return draw_listing(member);
   if (choice < 40 && suspensions_.contains(member)) return ResumeMember{member, suspensions_[member]};
   if (choice < 5) return ResumeMember{member, no_position};

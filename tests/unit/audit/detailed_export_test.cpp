@@ -36,8 +36,7 @@ std::string rows_of(const EntryList& journal, const ExportScope& scope = {}) {
 }
 
 // The position of the first entry that the checker's model objects to, or else the journal's size.
-Position accepted_by_checker(const EntryList& journal,
-                             const Opening& opening = fakes::LedgerShape().opening,
+Position accepted_by_checker(const EntryList& journal, const Opening& opening = fakes::LedgerShape().opening,
                              const std::vector<std::string>& founding_keys = {}) {
   const Scratch scratch;
   std::ofstream(scratch.path / "rows") << DetailedExport::header << rows_of(journal);

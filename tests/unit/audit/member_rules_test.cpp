@@ -147,8 +147,10 @@ TEST(MemberRules, AnAuditNeedsTheFoundingsKeysToFollowARevocationBesideOpenHolds
   const Position revocation = test.numbered(RevokeGateway{6}).position;
   test.block();
   Replay replay(test.shape().opening, limits::remembered_calls, Replay::default_key_span, 4);
-  for (Position position = 0; position < revocation; ++position) ASSERT_TRUE(replay.apply(test.journal()[position]));
-  EXPECT_THAT(replay.apply(test.journal()[revocation]).error().message, testing::HasSubstr("gateway-public-keys"));
+  for (Position position = 0; position < revocation; ++position)
+    ASSERT_TRUE(replay.apply(test.journal()[position]));
+  EXPECT_THAT(replay.apply(test.journal()[revocation]).error().message,
+              testing::HasSubstr("gateway-public-keys"));
   replay.take_founding_keys(test.founding_keys());
   ASSERT_TRUE(replay.apply(test.journal()[revocation]));
   EXPECT_EQ(replay.apply(test.journal().back()).value().type(), EntryType::expiry);
