@@ -7,24 +7,75 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 
 ## Open
 - [C980: A hostile warden makes honest seats look broken into](c980-a-warden-raises-forbidden-address-elsewhere.md)
+- [C2212: A withdrawal that skips numbers can undo a change](c2212-a-withdrawal-that-skips-numbers.md)
+- [C2805: NACHA files outgrow the memory of the gateway's unit](c2805-nacha-files-outgrow-the-gateways-unit.md)
+- [C2809: If no segment of a store can be read, none is repaired](c2809-what-cannot-be-read-is-never-repaired.md)
+- [C2812: Containers go on starting images that were replaced](c2812-containers-start-replaced-images.md)
+- [C2820: A gateway trusts its callers too far](c2820-a-gateway-trusts-its-callers.md)
+- [C2821: A gateway key's limit is easily passed](c2821-a-keys-limit-is-easily-passed.md)
+- [G665: Payments wait for old history, and health does not say so](g665-payments-wait-for-old-history.md)
 - [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
 - [G880: One dead witness stops a seat, if another has never had a copy](g880-a-witness-that-never-had-a-copy.md)
 - [G940: A reboot during a rolling upgrade stops payments](g940-a-reboot-in-a-rolling-upgrade.md)
 - [G1120: After a power cut, a seat that is only partly restored stops the cluster](g1120-a-half-restored-seat-after-a-power-cut.md)
+- [G1210: Putting two restored seats' true volumes back stops the cluster for good](g1210-true-volumes-put-back-at-two-seats.md)
 - [G1220: After a recovery past a hole, an intact key cache pays no text key](g1220-text-keys-after-a-recovery-past-a-hole.md)
+- [G2203: Images that are older than the ledger stop every payment](g2203-old-images-stop-a-raised-ledger.md)
+- [G2211: A packaged gateway cannot read a key that root makes](g2211-a-packaged-gateway-cannot-read-a-new-key.md)
+- [G2511: On a slow link, the payer is never told that its offer was accepted](g2511-an-offers-end-is-never-told-on-a-slow-link.md)
+- [G2806: Large files meet limits that were made for payments](g2806-large-files-meet-the-limits-of-payments.md)
+- [G2807: One call's retries take all four of a gateway's NACHA jobs](g2807-retries-of-one-file-take-every-job.md)
+- [G2813: A power cut at a vacancy stops payments, with every machine up](g2813-a-power-cut-at-a-vacancy.md)
+- [G2814: Going back to 0.3.2 stops payments, if hosts have moved](g2814-going-back-forgets-moved-hosts.md)
+- [G2819: Without the old outbox, a command cannot cancel the key that it has just drawn](g2819-a-command-cannot-cancel-its-own-key.md)
 - [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
+- [R413: An idle cluster on the shorter side of a fork is not rebuilt](r413-an-idle-fork-stops-rebuilds.md)
 - [R490: In some seeds the cluster stays stopped](r490-seeds-in-which-the-cluster-stays-stopped.md)
 - [R741: After a restart, honest gateways are called a flood](r741-honest-gateways-are-called-a-flood.md)
 - [R912: A disk whose mark is in lost history is never wiped](r912-a-mark-in-lost-history.md)
 - [R995: `join` is silent about hosts that came later](r995-join-is-silent-about-later-hosts.md)
 - [R1231: A stop after many restores raises no alarm that names `recover`](r1231-no-alarm-names-recover.md)
 - [R1440: Under a short period, an overload that all seats share ends leases](r1440-an-overload-outlasts-a-short-slack.md)
+- [R2108: Two seats share one bucket, unseen](r2108-two-seats-share-one-bucket-unseen.md)
+- [R2810: A vault moves to the host that cannot reach the store](r2810-a-vault-moves-to-a-host-without-its-store.md)
+- [R2811: Machines that can start nothing replace all sound ones](r2811-broken-machines-replace-all-sound-ones.md)
+- [S13: One seat cannot carry the peak](s13-one-seat-cannot-carry-the-peak.md)
 - [S370: An overload deposes honest leaders, and leaves statements waiting](s370-what-an-overload-still-breaks.md)
 - [S1380: Hidden lanes depose an honest leader at the furthest site](s1380-hidden-lanes-depose-a-far-leader.md)
+- [S1540: False roll calls bring a hostile seat the lead for good](s1540-false-roll-calls-win-the-lead.md)
 - [S1970: A spare door that feigns a short wait can win a new gateway's first race](s1970-a-false-usual-wait-wins-a-race.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
+- [W20: A forged lock can hold a payment and a replacement that differs from it](w20-a-forged-lock-on-another-replacement.md)
+- [W53: A leader backdates entries](w53-a-leader-backdates-entries.md)
+- [W188: A stale upgrade passes once the seats have been rebuilt](w188-a-stale-upgrade-passes-after-rebuilds.md)
+- [W311: A lost note changes an upgraded trial's default book](w311-a-lost-note-changes-the-default-book.md)
 - [W460: A fork can go unseen by a seat that was away for long](w460-a-fork-can-go-unseen.md)
+- [W666: `pay-file` pays a subtotal, skips rows, or cuts an amount](w666-pay-file-misreads-rows.md)
+- [W710: A witness confirms votes into its mount point](w710-a-witness-confirms-into-its-mount-point.md)
+- [W732: One lost chunk hides its whole segment](w732-one-lost-chunk-hides-its-segment.md)
+- [W841: An empty trusted store founds a blank ledger](w841-an-empty-trusted-store-founds-a-blank-ledger.md)
+- [W1310: A return's claim is taken on trust](w1310-a-returns-claim-is-taken-on-trust.md)
+- [W1580: A backup without any segment passes its test](w1580-a-backup-without-segments-passes-its-test.md)
+- [W1584: The Python client swallows a signal handler's `TimeoutError`](w1584-the-python-client-swallows-a-handlers-timeout.md)
 - [W2050: A NACHA return goes to the wrong member after a routing number has changed](w2050-a-return-goes-to-the-wrong-member.md)
+- [W2214: A second list of addresses with one number is silently ignored](w2214-a-second-list-with-one-number.md)
+- [W2402: After a restore, a NACHA file pays what was handed on](w2402-a-restored-file-pays-its-rest.md)
+- [W2405: Closing a window bounces the rest of a payroll](w2405-closing-a-window-bounces-a-payroll.md)
+- [W2409: One window has two files under one name](w2409-one-window-has-two-files.md)
+- [W2411: A window's file breaks NACHA's rules, and drops what was sent](w2411-a-windows-file-breaks-nachas-rules.md)
+- [W2500: The C++ library pays a key from before the upgrade again, if it is a hash](w2500-the-library-pays-an-old-hashed-key-again.md)
+- [W2509: A good envelope is shown as `unreadable`](w2509-a-good-envelope-is-called-unreadable.md)
+- [W2800: A backup lacks up to a day of a quiet ledger](w2800-a-backup-lacks-a-quiet-day.md)
+- [W2801: After a restore, a lost window's number names other payments](w2801-a-lost-window-is-filled-again.md)
+- [W2802: A lost capture cannot be repeated, if its hold ran out in the outage](w2802-a-lost-capture-cannot-be-repeated.md)
+- [W2803: A cluster that is only cut off gets a twin](w2803-a-cut-off-cluster-gets-a-twin.md)
+- [W2804: A NACHA file's name alone decides whether it is new](w2804-a-nacha-files-name-alone-decides.md)
+- [W2808: A store whose reads hang is called complete](w2808-a-store-whose-reads-hang-is-called-complete.md)
+- [W2815: One cut-off site is reported as an outage](w2815-a-cut-off-site-is-called-an-outage.md)
+- [W2816: One site's clock ends every member's short holds](w2816-one-sites-clock-ends-holds.md)
+- [W2817: A leap of the clocks costs a later day its checkpoint](w2817-a-leap-costs-a-day-its-checkpoint.md)
+- [W2818: For a minute after a routing number is passed on, a payment to it is declined for good](w2818-a-passed-on-routing-number-declines-payments.md)
+- [W2822: A damaged checkpoint is never repaired](w2822-a-damaged-checkpoint-is-never-repaired.md)
 
 ## Ordering
 - [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md)
@@ -37,7 +88,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S9: Hostile seats choke honest links](s9-hostile-seats-choke-honest-links.md)
 - [S10: A hostile door and an ending lease depose honest leaders](s10-a-door-and-an-ending-lease-depose-leaders.md)
 - [S11: Large clusters outgrow their limits](s11-large-clusters-outgrow-their-limits.md)
-- [S13: One seat cannot carry the peak](s13-one-seat-cannot-carry-the-peak.md)
 - [S20: Doors wait while an honest lease ends](s20-doors-wait-for-an-ending-lease.md)
 - [S21: A door's bare openings depose honest leaders](s21-bare-openings-depose-leaders.md)
 - [S22: Used-up leaders stretch the longest delay](s22-used-up-leaders-stretch-the-bound.md)
@@ -56,8 +106,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S431: After a surge on a starved machine, leases end](s431-a-surge-on-a-starved-machine-ends-leases.md)
 - [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
 - [S883: Slow syncs and packet loss stopped release 0.1.0](s883-slow-disks-and-lossy-links-rerun.md)
-- [S1540: False roll calls bring a hostile seat the lead for good](s1540-false-roll-calls-win-the-lead.md)
-- [W53: A leader backdates entries](w53-a-leader-backdates-entries.md)
 
 ## The ledger
 - [C361: New runs bring no checkpoint once the state has megabytes](c361-runs-bring-no-checkpoint.md)
@@ -73,6 +121,9 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W1460: A settlement lifts a debt far over its cap](w1460-a-settlement-lifts-a-debt-over-its-cap.md)
 - [W1461: `set-time` ends every hold, unannounced](w1461-set-time-ends-every-hold.md)
 - [W1462: The guides pay each net twice](w1462-the-guides-pay-each-net-twice.md)
+- [W2600: A revoked key's holds and offers still pay](w2600-a-revoked-keys-holds-still-pay.md)
+- [W2601: Holds carry a key past its limit](w2601-holds-carry-a-key-past-its-limit.md)
+- [W2603: One old leap of the clocks makes a later `set-time` end all returns](w2603-an-old-leap-ends-later-returns.md)
 
 ## A replica's disk and its witnesses
 - [C19: A read, an open or a listing that hangs is not timed](c19-a-read-that-hangs-is-not-timed.md)
@@ -82,7 +133,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [G711: A final copy is lost without a crash, and the cluster stays stopped](g711-a-final-copy-is-lost-without-a-crash.md)
 - [G910: `confirm-disks` misses a new warden's inherited disk](g910-confirm-disks-misses-an-inherited-disk.md)
 - [G1019: After a power cut, one seat from an old snapshot stops the cluster](g1019-one-old-seat-after-a-power-cut.md)
-- [G1210: Putting two restored seats' true volumes back stops the cluster for good](g1210-true-volumes-put-back-at-two-seats.md)
 - [R9: A bad sector hides later blocks](r9-a-bad-sector-hides-later-blocks.md)
 - [R16: A start that outlasts its lease never serves](r16-a-start-outlasts-its-lease.md)
 - [R37: The true directories no longer mend the cluster](r37-the-true-directories-no-longer-mend-the-cluster.md)
@@ -90,7 +140,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [R85: A log file whose last frame is damaged is removed](r85-a-damaged-last-frame-is-removed.md)
 - [R291: A witness writes to files that have been removed](r291-a-witness-writes-to-removed-files.md)
 - [R360: A large first disk is never screened](r360-a-large-first-disk-is-never-screened.md)
-- [R413: An idle cluster on the shorter side of a fork is not rebuilt](r413-an-idle-fork-stops-rebuilds.md)
 - [R688: A witness keeps a wrong time after its clock is mended](r688-a-witness-keeps-a-wrong-time.md)
 - [R690: A disk that stalls for seconds causes a rebuild, or fails `keelhold rebuild`](r690-a-slow-disk-at-the-start-or-at-a-rebuild.md)
 - [R721: One true disk is not enough if the others are far behind](r721-one-true-disk-far-ahead.md)
@@ -115,7 +164,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W682: A witness confirms votes that no restart would find](w682-a-witness-confirms-what-no-restart-would-find.md)
 - [W683: A witness takes a rotten last record for a torn write](w683-a-rotten-last-record-passes-for-a-torn-write.md)
 - [W685: Late news from a witness counts a check twice](w685-late-news-counts-a-check-twice.md)
-- [W710: A witness confirms votes into its mount point](w710-a-witness-confirms-into-its-mount-point.md)
 - [W720: Two seats that come back from snapshots lose a confirmed transfer](w720-two-restored-seats-lose-a-transfer.md)
 - [W911: A restart forgets that a disk is old](w911-a-restart-forgets-that-a-disk-is-old.md)
 
@@ -138,6 +186,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [G22: The last honest door gives no history if its replica is the faulty one](g22-the-last-honest-door-has-no-history.md)
 - [G23: A replica can fill the connections of its seat's doors](g23-a-replica-fills-its-doors-connections.md)
 - [G902: Gateways that share a key evict each other](g902-gateways-that-share-a-key-evict-each-other.md)
+- [G2505: A door answers a dead connection](g2505-a-door-answers-a-dead-connection.md)
 - [R743: A flood of a witness raises no alarm](r743-a-flooded-witness-raises-no-alarm.md)
 - [S6: Doors raise each other's share](s6-doors-raise-each-others-share.md)
 - [S26: A replica shuts its seat's doors](s26-a-replica-shuts-its-seats-doors.md)
@@ -158,6 +207,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [C745: A watcher's key shuts the office out of a warden](c745-a-watchers-key-shuts-the-office-out.md)
 - [C746: Under a high threshold, no warden can be replaced](c746-no-warden-can-be-replaced-under-many-operators.md)
 - [C751: The drills' images are approved without a word](c751-drill-images-are-approved-without-a-word.md)
+- [C2105: A later `up` turns fresh hosts off](c2105-a-later-up-turns-fresh-hosts-off.md)
 - [G1018: A list of images that comes without its programs stops the cluster](g1018-a-list-without-its-programs.md)
 - [G1230: A hostile seat takes the answers to another warden's reads](g1230-an-echoed-read-takes-a-wardens-answers.md)
 - [R2: Kept disks fill the pool](r2-kept-disks-fill-the-pool.md)
@@ -196,6 +246,9 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [R1140: No alarm says that transfers are refused](r1140-no-alarm-says-that-transfers-are-refused.md)
 - [R1560: `clock_wrong` outlasts the wrong clock](r1560-clock-wrong-outlasts-the-wrong-clock.md)
 - [R1761: A killed recycler's program goes on](r1761-a-killed-recyclers-program-goes-on.md)
+- [R2100: A kill leaves an empty folder, which `recover` takes for a missing volume](r2100-a-kill-leaves-an-empty-folder.md)
+- [R2104: The container program loses hosts, or leaves an intruder's files](r2104-the-container-program-loses-hosts.md)
+- [R2109: Turning fresh hosts off loses a host](r2109-turning-fresh-hosts-off-loses-a-host.md)
 - [S30: False signatures keep a warden from reading the clocks](s30-false-signatures-keep-wardens-busy.md)
 - [S461: A stolen warden's key uses up the connections to an honest seat](s461-a-stolen-warden-uses-up-a-links-dials.md)
 - [S990: Attested headers escape a warden's limit on checks](s990-headers-escape-a-wardens-limit-on-checks.md)
@@ -214,11 +267,13 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W152: The disk that proves a fork is wiped, and nobody is told](w152-the-proof-of-a-fork-is-wiped.md)
 - [W820: A true proof of a fork is wiped if its host already keeps one](w820-a-second-proof-is-wiped.md)
 - [W821: A warden's old state takes the seated disk for an earlier one](w821-an-old-state-takes-a-seated-disk-for-an-earlier-one.md)
+- [W2103: One failed look destroys a fork's proof](w2103-a-failed-look-destroys-a-forks-proof.md)
 
 ## History and stores
 - [G6: One key holds up all history with costly look-ups](g6-costly-look-ups.md)
 - [G962: While all stores are full, replicas stop finding entries that they hold](g962-full-stores-hide-entries.md)
 - [G996: `store accept` fails on a real deployment](g996-store-accept-fails-on-a-real-deployment.md)
+- [G2502: A statement that is under way while a page of the tree closes is never answered](g2502-a-late-statement-is-never-answered.md)
 - [R18: Transfers are not refused when the vaults are full](r18-full-vaults-refuse-nothing.md)
 - [R177: Segments that vanish below their indexes are not looked for](r177-segments-vanish-below-their-indexes.md)
 - [R178: A quick repair or refill raises no alarm](r178-a-quick-repair-raises-no-alarm.md)
@@ -238,6 +293,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [R976: Two alarms about stores come and go](r976-store-alarms-come-and-go.md)
 - [R1233: A repair by a vault that is leaving raises no alarm](r1233-a-leaving-vaults-repair-is-not-reported.md)
 - [R1323: A key that expires cannot be used, and an idle upload is not repeated](r1323-s3-keys-that-expire-and-idle-uploads.md)
+- [R2107: One failed sync leaves `store_failing` on](r2107-one-failed-sync-leaves-store-failing-on.md)
 - [S31: History queries fill the links that carry votes](s31-history-crowds-out-votes.md)
 - [S881: After an overload, statements keep the vaults overloaded](s881-look-ups-collapse-after-an-overload.md)
 - [W50: A checkpoint can follow a segment that was not written](w50-a-checkpoint-follows-a-failed-segment.md)
@@ -248,7 +304,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W705: On a quiet ledger, each period stores an old checkpoint](w705-stored-checkpoints-are-stale.md)
 - [W730: Intact segments are lost with their page](w730-intact-segments-are-lost-with-their-page.md)
 - [W731: A segment whose parts all survive does not heal](w731-a-segment-whose-parts-all-survive-does-not-heal.md)
-- [W732: One lost chunk hides its whole segment](w732-one-lost-chunk-hides-its-segment.md)
 - [W733: A flipped size is copied into an index](w733-a-flipped-size-is-copied-into-an-index.md)
 - [W907: Intact chunks behind a hole are called lost](w907-chunks-behind-a-hole-are-misnumbered.md)
 - [W914: An old copy of a store counts at once after an empty one](w914-an-old-copy-after-an-empty-store.md)
@@ -257,8 +312,8 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W1320: A backup that cannot be restored passes its test](w1320-a-backup-with-a-gap-passes-its-test.md)
 - [W1321: A bucket that can hide its objects is called sealed](w1321-a-bucket-that-can-hide-objects-is-called-sealed.md)
 - [W1322: Junk hides an object in a bucket](w1322-junk-hides-an-object-in-a-bucket.md)
-- [W1580: A backup without any segment passes its test](w1580-a-backup-without-segments-passes-its-test.md)
 - [W1581: The guide says that any damage to a segment fails a backup's test](w1581-the-guide-says-that-all-damage-fails-a-backup.md)
+- [W2106: A proxy's page leaves a hole in the day's checkpoint](w2106-a-proxys-page-leaves-a-hole-in-a-checkpoint.md)
 
 ## Gateways and clients
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)
@@ -266,6 +321,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [C20: Strangers fill the memory for TCP of a gateway's or the console's machine](c20-strangers-fill-the-http-servers-kernel.md)
 - [C31: An HTTP caller that stays silent leaves its answer in the kernel](c31-a-timeout-leaves-an-http-answer-in-the-kernel.md)
 - [C131: HTTPS takes ciphers without forward secrecy, whatever the machine's policy](c131-https-without-forward-secrecy.md)
+- [C2506: A payee can work out the payer's book and idempotency key](c2506-a-payee-learns-the-payers-key.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)
@@ -280,7 +336,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [G24: The health check and a new door do not know that payments are refused](g24-full-vaults-go-unreported.md)
 - [G130: Ordinary HTTP is refused](g130-ordinary-http-is-refused.md)
 - [G131: A certificate lapses in silence, and its successor is never read](g131-a-certificate-lapses-in-silence.md)
-- [G665: Payments wait for old history, and health does not say so](g665-payments-wait-for-old-history.md)
 - [G671: In a stall, callers that have hung up keep every place](g671-callers-that-hung-up-keep-every-place.md)
 - [G672: A renewed certificate that was unreadable for a moment is never loaded](g672-a-certificate-is-never-loaded.md)
 - [G712: Readable ids beside lost ones stop a gateway](g712-readable-ids-beside-lost-ones-stop-a-gateway.md)
@@ -294,12 +349,17 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [G1141: While payments are refused, the second health check says 200](g1141-a-second-health-check-says-200.md)
 - [G1205: The C++ example never pays in a long book](g1205-the-example-never-pays-in-a-long-book.md)
 - [G1360: A lost answer makes every payment wait for history](g1360-a-lost-answer-makes-payments-wait-for-history.md)
+- [G2503: A payment whose answer was lost waits behind statements](g2503-a-lost-answer-waits-behind-statements.md)
+- [G2504: A key that waits for a minute leaves the cache](g2504-a-waiting-key-leaves-the-cache.md)
+- [G2510: With a lost envelope key, a retry gets no verdict](g2510-a-retry-gets-no-verdict-without-the-envelope-key.md)
+- [G2513: Waiting offers take every connection of a small gateway](g2513-waiting-offers-take-every-connection.md)
 - [S511: A storm of hedges and dials keeps itself going](s511-a-storm-of-hedges-and-dials.md)
 - [S1180: After an overload, a gateway's payments wait behind its member's statements](s1180-payments-wait-behind-statements.md)
 - [S1520: After a stall, doors that vanish are replaced late](s1520-a-stall-hides-doors-that-vanish.md)
 - [S1640: A seat that ignores a long page slows it by seconds for each 16 entries](s1640-a-silent-seat-slows-a-long-page.md)
 - [S1760: Stalls in a row stretch a gateway's timeout, and hide a silent door](s1760-stalls-stretch-a-gateways-timeout.md)
 - [S1763: A new gateway's first request waits 400 ms at a silent door](s1763-a-new-gateway-waits-at-a-silent-door.md)
+- [S2507: One member's false returns stall another member's feed](s2507-false-returns-stall-another-members-feed.md)
 - [W2: A key that names no gateway pays again through the member's other one](w2-a-key-that-names-no-gateway-pays-twice.md)
 - [W37: A key in quotation marks is taken for the key without them](w37-a-key-in-quotes-is-another-key.md)
 - [W90: Calls that were given up look like a flood](w90-calls-that-were-given-up-look-like-a-flood.md)
@@ -307,7 +367,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W137: After a proxy's retry, the TypeScript client says that nothing was paid](w137-a-refusal-after-a-proxys-retry.md)
 - [W250: A dated key pays again after the time is set back](w250-a-dated-key-pays-again-after-set-time.md)
 - [W300: A sibling of an upgraded trial has another default book](w300-a-sibling-has-another-default-book.md)
-- [W311: A lost note changes an upgraded trial's default book](w311-a-lost-note-changes-the-default-book.md)
 - [W410: `transfer` ignores the outbox of format 1](w410-transfer-ignores-the-old-outbox.md)
 - [W412: A leap of every clock expires keys](w412-a-leap-of-every-clock-expires-keys.md)
 - [W661: A key that is retried in another form pays again](w661-a-key-in-another-form-pays-again.md)
@@ -324,16 +383,25 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W1306: Behind a proxy, one caller stops all payments, and a follower dies](w1306-behind-a-proxy.md)
 - [W1307: A member cannot see which gateway paid](w1307-a-member-cannot-see-which-gateway-paid.md)
 - [W1308: The OpenAPI file and the TypeScript package mislead](w1308-the-clients-files-mislead.md)
-- [W1310: A return's claim is taken on trust](w1310-a-returns-claim-is-taken-on-trust.md)
-- [W1584: The Python client swallows a signal handler's `TimeoutError`](w1584-the-python-client-swallows-a-handlers-timeout.md)
 - [W2020: A call that was refused for its key's rights pays later](w2020-a-call-refused-for-its-rights-pays-later.md)
+- [W2501: A call that threw "did nothing" pays](w2501-a-call-that-threw-pays.md)
+- [W2508: The id of an `unknown` payment never leads to its verdict](w2508-a-pending-id-never-finds-its-payment.md)
+- [W2512: One hostile door makes a credit look like the member's own call](w2512-a-door-makes-a-credit-look-like-an-own-call.md)
 
 ## Commands and pay-file
+- [C2201: A withdrawal brings a dismissed officer back](c2201-a-withdrawal-brings-a-dismissed-officer-back.md)
+- [C2202: Withdrawing the first list of addresses publishes it](c2202-a-withdrawal-publishes-the-abandoned-addresses.md)
+- [C2407: A refused file tells the balance to a token without `read`](c2407-a-refusal-tells-the-balance.md)
 - [G132: Files that were saved on Windows, or mailed, are refused with misleading words](g132-saved-and-mailed-files-are-refused.md)
 - [G670: For an account that was opened later, commands act as another member](g670-a-later-account-gets-another-members-gateway.md)
 - [G675: `events --follow` runs on after its gateway is revoked](g675-a-revoked-follower-never-ends.md)
 - [G749: In a busy book, a repeated `transfer` never gets its verdict](g749-a-repeat-in-a-busy-book-never-gets-its-verdict.md)
 - [G1015: `pay-file --report` replaces a pipe](g1015-a-report-replaces-a-pipe.md)
+- [G2204: The stop order of a key with named rights cannot be withdrawn](g2204-a-narrowed-keys-stop-order-cannot-be-withdrawn.md)
+- [G2206: `raise-version --ignore-seat` forgets that flag](g2206-raise-version-drops-ignore-seat.md)
+- [G2210: A signer cannot ask for a PIN, or open `/dev/stdout`](g2210-signers-cannot-use-the-terminal-or-their-output.md)
+- [G2213: A hole in history keeps every window unsettled](g2213-a-hole-keeps-every-window-unsettled.md)
+- [G2215: Another key's stop keeps a sound key from being narrowed](g2215-an-old-stop-keeps-a-key-from-being-narrowed.md)
 - [R21: A public file comes back private](r21-a-public-file-comes-back-private.md)
 - [T660: An operator is told to save a key as UTF-8](t660-a-key-with-a-zero-byte.md)
 - [W16: `up` in a copy reports the original](w16-up-in-a-copy-reports-the-original.md)
@@ -350,7 +418,6 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W420: A row of totals is paid](w420-a-row-of-totals-is-paid.md)
 - [W662: `transfer` pays twice after a silent release, or pays after a plain disk error](w662-transfer-and-its-outbox.md)
 - [W663: Commands say "nothing moved" of a payment that was made](w663-answers-that-invite-paying-again.md)
-- [W666: `pay-file` pays a subtotal, skips rows, or cuts an amount](w666-pay-file-misreads-rows.md)
 - [W669: Times are 27 s off in a zone that counts leap seconds](w669-leap-second-zones-shift-times.md)
 - [W674: A run whose payment was declined exits with 0](w674-a-declined-payment-exits-with-0.md)
 - [W860: `pay-file` pays a row twice beside one with the wrong member](w860-pay-file-pays-a-row-twice-beside-a-wrong-member.md)
@@ -374,6 +441,22 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W1941: A NACHA return goes to another originator](w1941-a-nacha-return-goes-to-another-originator.md)
 - [W1942: Without the envelope key, a NACHA return goes to the rest](w1942-a-return-without-its-envelope-key-goes-to-the-rest.md)
 - [W1943: A final statement changes after `set-time`](w1943-a-final-statement-changes-after-set-time.md)
+- [W2200: An interrupted funding is paid twice by following its own advice](w2200-an-interrupted-funding-is-paid-twice.md)
+- [W2205: `withdraw` calls a live stop order used up](w2205-withdraw-calls-a-live-stop-order-used-up.md)
+- [W2207: An admission that is submitted again is misreported](w2207-a-repeated-admission-is-misreported.md)
+- [W2208: A stop order that worked says that it did not](w2208-a-stop-order-that-worked-says-that-it-did-not.md)
+- [W2209: `--inbox` takes an account with a leading zero](w2209-an-inbox-takes-a-leading-zero.md)
+- [W2400: An accent pays a batch before its date](w2400-an-accent-pays-a-batch-early.md)
+- [W2401: A list of direct deposits pays strangers](w2401-direct-deposits-pay-strangers.md)
+- [W2403: A return that is repeated before its payment goes to the rest](w2403-a-return-before-its-repeated-payment.md)
+- [W2404: One payment has a different trace number for each reader](w2404-two-traces-for-one-payment.md)
+- [W2406: Returns leave the wrong account, or are sent to be declined](w2406-returns-that-were-sent-to-be-declined.md)
+- [W2408: Statements that follow each other repeat entries](w2408-a-statement-has-entries-after-its-end.md)
+- [W2410: A large window's batch count wraps](w2410-a-batch-count-wraps.md)
+- [W2412: Searches miss accepted offers and declined returns](w2412-searches-miss-offers-and-declined-returns.md)
+- [W2413: camt.053 misplaces returns and the closing day](w2413-camt-053-misplaces-returns.md)
+- [W2414: An international batch stops a payroll](w2414-an-international-batch-stops-a-payroll.md)
+- [W2415: A final statement changes at `set-time`](w2415-a-final-statement-changes-at-set-time.md)
 
 ## Audits
 - [G922: An audit never ends while accounts are opened](g922-an-audit-never-ends-while-accounts-are-opened.md)
@@ -388,8 +471,12 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W924: An audit's state outlasts its export](w924-an-audits-state-outlasts-its-export.md)
 - [W979: An incomplete audit exits with 0](w979-an-incomplete-audit-exits-with-0.md)
 - [W1762: The audit trusts an admission's list of the gateways that share a founding key](w1762-the-audit-trusts-who-shares-a-key.md)
+- [W2602: One member's return makes `audit` fail on a true journal](w2602-the-audit-fails-a-true-return.md)
 
 ## Recovery
+- [C2300: A restore lifts stops, limits and the version, and pays before they can be repeated](c2300-a-restore-lifts-stops-and-limits.md)
+- [C2301: After a recovery the office has no delegation, so a restore brings dismissed officers back](c2301-a-second-restore-brings-dismissed-officers-back.md)
+- [C2305: A replaced root key still creates money](c2305-a-replaced-root-key-still-creates-money.md)
 - [G713: A restored ledger passes for an upgraded one](g713-a-restored-ledger-passes-for-an-upgraded-one.md)
 - [G905: A health check makes `recover` doubt a payment](g905-a-health-check-makes-recover-doubt.md)
 - [R28: A second `recover` sticks beside the first one's old disks](r28-a-second-recovery-sticks.md)
@@ -399,13 +486,13 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [R644: `recover` charges a seat with the disk that it was wiping](r644-a-half-wiped-disk-is-called-damage.md)
 - [R645: Stores that a recovery kept cannot be restored again](r645-kept-stores-cannot-be-restored-again.md)
 - [R906: A bad sector in an old checkpoint stops `recover`](r906-a-bad-sector-stops-recover.md)
+- [T2304: A recovery wants the console's key, and leaves the envelope keys behind](t2304-a-recovery-wants-or-drops-a-key.md)
 - [W9: `recover` pays a void transfer and its replacement](w9-recover-pays-a-void-transfer-and-its-replacement.md)
 - [W10: `recover` advises trusting a seat whose lock is stale](w10-trusting-a-stale-lock.md)
 - [W11: A recovery into fewer seats says "Complete"](w11-recovery-into-fewer-seats.md)
 - [W12: `recover`, run again, hides the loss](w12-recover-run-again-hides-the-loss.md)
 - [W13: `recover` founds a second ledger beside a live one](w13-recover-beside-a-live-cluster.md)
 - [W14: A power cut after `recover` empties the keys](w14-a-power-cut-after-recover.md)
-- [W20: A forged lock can hold a payment and a replacement that differs from it](w20-a-forged-lock-on-another-replacement.md)
 - [W33: `recover` on an early backup repeats old findings](w33-an-early-backup-repeats-old-findings.md)
 - [W34: Two `recover --into` could work in one directory](w34-two-recoveries-in-one-directory.md)
 - [W43: `recover` silently undoes an upgrade](w43-recover-undoes-an-upgrade.md)
@@ -431,18 +518,22 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W649: `recover` calls a store damaged when a listing fails](w649-a-failed-listing-is-called-damage.md)
 - [W673: After a recovery, a retried key moves another customer's money](w673-a-retry-after-a-recovery-pays-a-stranger.md)
 - [W840: `recover` passes over checkpoints that the stores have](w840-recover-passes-over-later-stored-checkpoints.md)
-- [W841: An empty trusted store founds a blank ledger](w841-an-empty-trusted-store-founds-a-blank-ledger.md)
 - [W865: After `recover --into`, a repeated `transfer` pays twice](w865-recover-into-forgets-untold-transfers.md)
 - [W950: `recover` names a seat to trust that is behind](w950-recover-names-a-seat-that-is-behind.md)
 - [W1017: A restore under an earlier genesis file gives up what every store has](w1017-a-restore-under-the-earlier-genesis.md)
 - [W1100: A hole in history stops every recovery](w1100-a-hole-in-history-stops-every-recovery.md)
 - [W1101: `recover` names a seat that is behind a store](w1101-recover-names-a-seat-behind-a-store.md)
+- [W2101: A restore passes over a later checkpoint](w2101-a-restore-passes-over-a-later-checkpoint.md)
+- [W2102: One failed or cut read makes a restore lose payments](w2102-a-failed-read-makes-a-restore-lose-payments.md)
+- [W2302: Old disks pass for Complete, and a lost account's number goes to a stranger](w2302-a-complete-recovery-gives-numbers-out-again.md)
+- [W2303: A founding promises transfers that are lost](w2303-a-founding-promises-transfers-that-are-lost.md)
+- [W2306: Choosing again after `--accept-lost-history` founds a cluster without its history](w2306-choosing-again-drops-the-kept-stores.md)
+- [W2307: An abandoned `recover --keep-stores` spoils every store](w2307-an-abandoned-recovery-spoils-the-stores.md)
 
 ## Upgrades
 - [G867: A refused upgrade leaves no way on](g867-a-refused-upgrade-leaves-no-way-on.md)
 - [G868: `upgrade` cannot fill a bucket](g868-upgrade-cannot-fill-a-bucket.md)
 - [G926: Two lost spare hosts stop an upgraded cluster](g926-two-lost-spare-hosts-stop-an-upgraded-cluster.md)
-- [W188: A stale upgrade passes once the seats have been rebuilt](w188-a-stale-upgrade-passes-after-rebuilds.md)
 - [W600: Two layouts were both called format 2](w600-two-layouts-were-both-called-format-2.md)
 - [W601: A cluster of 2f7ca2cf could not be upgraded](w601-the-second-release-could-not-be-upgraded.md)
 - [W603: A stale upgrade could serve without the hosts that knew better](w603-a-stale-upgrade-served-without-the-hosts-that-knew.md)
@@ -484,6 +575,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [T1324: Two tests of `recover` were made milder after they failed](t1324-two-tests-of-recover-were-made-milder.md)
 - [T1463: A restart in the harness counts a crash](t1463-a-restart-in-the-harness-counts-a-crash.md)
 - [T1561: The scenario of slow sources passes only in most seeds](t1561-a-laggards-ninth-reply.md)
+- [T2604: The test of the version 3 fixture depends on the date](t2604-a-fixtures-test-depends-on-the-date.md)
 - [W602: The tests against an earlier release never ran](w602-the-tests-against-a-release-never-ran.md)
 
 ## Outboxes, which are gone
@@ -550,83 +642,4 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [R86: Shards that are made faster than replicas are rebuilt get no links](r86-shards-outgrow-a-replicas-links.md)
 
 ## Wrong answers and lost data
-- [W2101: A restore passes over a later checkpoint](w2101-a-restore-passes-over-a-later-checkpoint.md)
-- [W2102: One failed or cut read makes a restore lose payments](w2102-a-failed-read-makes-a-restore-lose-payments.md)
-- [W2103: One failed look destroys a fork's proof](w2103-a-failed-look-destroys-a-forks-proof.md)
-- [W2106: A proxy's page leaves a hole in the day's checkpoint](w2106-a-proxys-page-leaves-a-hole-in-a-checkpoint.md)
 - [W2110: A restore gives up every store's checkpoint with the newest segment](w2110-a-lost-last-segment-gives-up-every-checkpoint.md)
-- [W2200: An interrupted funding is paid twice by following its own advice](w2200-an-interrupted-funding-is-paid-twice.md)
-- [W2205: `withdraw` calls a live stop order used up](w2205-withdraw-calls-a-live-stop-order-used-up.md)
-- [W2207: An admission that is submitted again is misreported](w2207-a-repeated-admission-is-misreported.md)
-- [W2208: A stop order that worked says that it did not](w2208-a-stop-order-that-worked-says-that-it-did-not.md)
-- [W2209: `--inbox` takes an account with a leading zero](w2209-an-inbox-takes-a-leading-zero.md)
-- [W2214: A second list of addresses with one number is silently ignored](w2214-a-second-list-with-one-number.md)
-- [W2302: Old disks pass for Complete, and a lost account's number goes to a stranger](w2302-a-complete-recovery-gives-numbers-out-again.md)
-- [W2303: A founding promises transfers that are lost](w2303-a-founding-promises-transfers-that-are-lost.md)
-- [W2306: Choosing again after `--accept-lost-history` founds a cluster without its history](w2306-choosing-again-drops-the-kept-stores.md)
-- [W2307: An abandoned `recover --keep-stores` spoils every store](w2307-an-abandoned-recovery-spoils-the-stores.md)
-- [W2400: An accent pays a batch before its date](w2400-an-accent-pays-a-batch-early.md)
-- [W2401: A list of direct deposits pays strangers](w2401-direct-deposits-pay-strangers.md)
-- [W2402: After a restore, a NACHA file pays what was handed on](w2402-a-restored-file-pays-its-rest.md)
-- [W2403: A return that is repeated before its payment goes to the rest](w2403-a-return-before-its-repeated-payment.md)
-- [W2404: One payment has a different trace number for each reader](w2404-two-traces-for-one-payment.md)
-- [W2405: Closing a window bounces the rest of a payroll](w2405-closing-a-window-bounces-a-payroll.md)
-- [W2406: Returns leave the wrong account, or are sent to be declined](w2406-returns-that-were-sent-to-be-declined.md)
-- [W2408: Statements that follow each other repeat entries](w2408-a-statement-has-entries-after-its-end.md)
-- [W2409: One window has two files under one name](w2409-one-window-has-two-files.md)
-- [W2410: A large window's batch count wraps](w2410-a-batch-count-wraps.md)
-- [W2411: A window's file breaks NACHA's rules, and drops what was sent](w2411-a-windows-file-breaks-nachas-rules.md)
-- [W2412: Searches miss accepted offers and declined returns](w2412-searches-miss-offers-and-declined-returns.md)
-- [W2413: camt.053 misplaces returns and the closing day](w2413-camt-053-misplaces-returns.md)
-- [W2414: An international batch stops a payroll](w2414-an-international-batch-stops-a-payroll.md)
-- [W2415: A final statement changes at `set-time`](w2415-a-final-statement-changes-at-set-time.md)
-- [W2500: The C++ library pays a key from before the upgrade again, if it is a hash](w2500-the-library-pays-an-old-hashed-key-again.md)
-- [W2501: A call that threw "did nothing" pays](w2501-a-call-that-threw-pays.md)
-- [W2508: The id of an `unknown` payment never leads to its verdict](w2508-a-pending-id-never-finds-its-payment.md)
-- [W2509: A good envelope is shown as `unreadable`](w2509-a-good-envelope-is-called-unreadable.md)
-- [W2512: One hostile door makes a credit look like the member's own call](w2512-a-door-makes-a-credit-look-like-an-own-call.md)
-- [W2600: A revoked key's holds and offers still pay](w2600-a-revoked-keys-holds-still-pay.md)
-- [W2601: Holds carry a key past its limit](w2601-holds-carry-a-key-past-its-limit.md)
-- [W2602: One member's return makes `audit` fail on a true journal](w2602-the-audit-fails-a-true-return.md)
-- [W2603: One old leap of the clocks makes a later `set-time` end all returns](w2603-an-old-leap-ends-later-returns.md)
-
-## Crashes and security holes
-- [C2105: A later `up` turns fresh hosts off](c2105-a-later-up-turns-fresh-hosts-off.md)
-- [C2201: A withdrawal brings a dismissed officer back](c2201-a-withdrawal-brings-a-dismissed-officer-back.md)
-- [C2202: Withdrawing the first list of addresses publishes it](c2202-a-withdrawal-publishes-the-abandoned-addresses.md)
-- [C2212: A withdrawal that skips numbers can undo a change](c2212-a-withdrawal-that-skips-numbers.md)
-- [C2300: A restore lifts stops, limits and the version, and pays before they can be repeated](c2300-a-restore-lifts-stops-and-limits.md)
-- [C2301: After a recovery the office has no delegation, so a restore brings dismissed officers back](c2301-a-second-restore-brings-dismissed-officers-back.md)
-- [C2305: A replaced root key still creates money](c2305-a-replaced-root-key-still-creates-money.md)
-- [C2407: A refused file tells the balance to a token without `read`](c2407-a-refusal-tells-the-balance.md)
-- [C2506: A payee can work out the payer's book and idempotency key](c2506-a-payee-learns-the-payers-key.md)
-
-## Stalls by hostile seats
-- [S2507: One member's false returns stall another member's feed](s2507-false-returns-stall-another-members-feed.md)
-
-## Rebuilds that stop
-- [R2100: A kill leaves an empty folder, which `recover` takes for a missing volume](r2100-a-kill-leaves-an-empty-folder.md)
-- [R2104: The container program loses hosts, or leaves an intruder's files](r2104-the-container-program-loses-hosts.md)
-- [R2107: One failed sync leaves `store_failing` on](r2107-one-failed-sync-leaves-store-failing-on.md)
-- [R2108: Two seats share one bucket, unseen](r2108-two-seats-share-one-bucket-unseen.md)
-- [R2109: Turning fresh hosts off loses a host](r2109-turning-fresh-hosts-off-loses-a-host.md)
-
-## Requests that are never answered
-- [G2203: Images that are older than the ledger stop every payment](g2203-old-images-stop-a-raised-ledger.md)
-- [G2204: The stop order of a key with named rights cannot be withdrawn](g2204-a-narrowed-keys-stop-order-cannot-be-withdrawn.md)
-- [G2206: `raise-version --ignore-seat` forgets that flag](g2206-raise-version-drops-ignore-seat.md)
-- [G2210: A signer cannot ask for a PIN, or open `/dev/stdout`](g2210-signers-cannot-use-the-terminal-or-their-output.md)
-- [G2211: A packaged gateway cannot read a key that root makes](g2211-a-packaged-gateway-cannot-read-a-new-key.md)
-- [G2213: A hole in history keeps every window unsettled](g2213-a-hole-keeps-every-window-unsettled.md)
-- [G2215: Another key's stop keeps a sound key from being narrowed](g2215-an-old-stop-keeps-a-key-from-being-narrowed.md)
-- [G2502: A statement that is under way while a page of the tree closes is never answered](g2502-a-late-statement-is-never-answered.md)
-- [G2503: A payment whose answer was lost waits behind statements](g2503-a-lost-answer-waits-behind-statements.md)
-- [G2504: A key that waits for a minute leaves the cache](g2504-a-waiting-key-leaves-the-cache.md)
-- [G2505: A door answers a dead connection](g2505-a-door-answers-a-dead-connection.md)
-- [G2510: With a lost envelope key, a retry gets no verdict](g2510-a-retry-gets-no-verdict-without-the-envelope-key.md)
-- [G2511: On a slow link, the payer is never told that its offer was accepted](g2511-an-offers-end-is-never-told-on-a-slow-link.md)
-- [G2513: Waiting offers take every connection of a small gateway](g2513-waiting-offers-take-every-connection.md)
-
-## Faults in tests and guides
-- [T2304: A recovery wants the console's key, and leaves the envelope keys behind](t2304-a-recovery-wants-or-drops-a-key.md)
-- [T2604: The test of the version 3 fixture depends on the date](t2604-a-fixtures-test-depends-on-the-date.md)
