@@ -2,17 +2,21 @@
 
 #include "history/file_store.hpp"
 #include "history/stored_history.hpp"
+#include "vault/shell/bucket_config.hpp"
 
 namespace keelhold {
 namespace {
 
+constexpr SegmentNumber segments_per_flush = 256;
+
 // A name that is taken shows nothing: a copy that was cut short, or never synced, may bear it.
-Expected<> store_intact(TreeShape shape, const OpenStore& store, const EncodedObject& object) {
-  WriteResult result = store.writer->create({object.id}, object.bytes);
+Expected<> store_intact(TreeShape shape, StoreReader& reader, StoreWriter& writer,
+                        const EncodedObject& object) {
+  WriteResult result = writer.create({object.id}, object.bytes);
   for (u32 copy = 1; result.status == WriteResult::Status::exists; ++copy) {
-    const auto intact = StoredHistory(shape, *store.reader).check(object.id);
+    const auto intact = StoredHistory(shape, reader).check(object.id);
     if (!intact && intact.error().kind == Flaw::Kind::unreadable) return failure("{}", intact.error().cause);
-    result = intact ? store.writer->sync(*intact) : store.writer->create({object.id, copy}, object.bytes);
+    result = intact ? writer.sync(*intact) : writer.create({object.id, copy}, object.bytes);
   }
   return result.is_stored() ? Expected<>{} : failure("{}", result.cause);
 }
@@ -22,22 +26,36 @@ Expected<> store_intact(TreeShape shape, const OpenStore& store, const EncodedOb
 FirstStores::FirstStores(TreeShape shape, const std::vector<std::filesystem::path>& stores,
                          std::size_t threads)
     : shape_(shape), builder_(shape), threads_(threads) {
-  for (const std::filesystem::path& store : stores) stores_.push_back(open_store(store));
+  for (const std::filesystem::path& store : stores)
+    stores_.push_back(
+        {open_store(store), is_bucket_file(store) ? nullptr : std::make_unique<BatchWriter>(store)});
 }
 
-Expected<> FirstStores::write(const EncodedObject& object) const {
-  for (const auto& store : stores_) {
+Expected<> FirstStores::write(const EncodedObject& object, bool is_batched) const {
+  for (const auto& [store, batch] : stores_) {
     KEELHOLD_TRY(store);
-    KEELHOLD_TRY(store_intact(shape_, *store, object));
+    KEELHOLD_TRY(store_intact(shape_, *store->reader, is_batched && batch ? *batch : *store->writer, object));
   }
   return {};
+}
+
+Expected<> FirstStores::flush() const {
+  for (const Target& target : stores_) {
+    const WriteResult result = target.batch ? target.batch->flush() : WriteResult{};
+    if (!result.is_stored()) return failure("{}", result.cause);
+  }
+  return {};
+}
+
+Expected<> FirstStores::finish() {
+  return finish_all_but(0).and_then([&] { return flush(); });
 }
 
 Expected<> FirstStores::add(const SealedSegment& segment) {
   if (stores_.empty()) return {};
   writes_.push_back(std::async(std::launch::async, [this, segment] {
     EncodedObject object = encode_segment(shape_, segment);
-    return write(object).map([&] { return std::move(object); });
+    return write(object, true).map([&] { return std::move(object); });
   }));
   return finish_all_but(threads_);
 }
@@ -48,7 +66,8 @@ Expected<> FirstStores::finish_all_but(std::size_t count) {
     writes_.pop_front();
     KEELHOLD_TRY(segment);
     for (const EncodedObject& above : builder_.add(segment->id.root, std::move(segment->summary)))
-      KEELHOLD_TRY(write(above));
+      KEELHOLD_TRY(write(above, true));
+    if (builder_.pages().sealed() % segments_per_flush == 0) KEELHOLD_TRY(flush());
   }
   return {};
 }

@@ -6,6 +6,7 @@
 
 #include "history/store_builder.hpp"
 #include "host/open_store.hpp"
+#include "vault/shell/directory_store.hpp"
 
 namespace keelhold {
 
@@ -18,15 +19,23 @@ class FirstStores {
 
   // Every segment, in order. It must have its root.
   Expected<> add(const SealedSegment& segment);
-  Expected<> finish() { return finish_all_but(0); }
-  // For an object that is packed already.
-  Expected<> write(const EncodedObject& object) const;
+  // What was added may not be durable until this has succeeded.
+  Expected<> finish();
+  // For an object that is packed already. It is durable at once.
+  Expected<> write(const EncodedObject& object) const { return write(object, false); }
 
  private:
+  struct Target {
+    Expected<OpenStore> store;
+    std::unique_ptr<BatchWriter> batch;  // null for a bucket
+  };
+
+  Expected<> write(const EncodedObject& object, bool is_batched) const;
+  Expected<> flush() const;
   Expected<> finish_all_but(std::size_t count);
 
   TreeShape shape_;
-  std::vector<Expected<OpenStore>> stores_;
+  std::vector<Target> stores_;
   StoreBuilder builder_;
   std::size_t threads_;
   std::deque<std::future<Expected<EncodedObject>>> writes_;

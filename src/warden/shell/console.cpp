@@ -10,6 +10,8 @@ namespace {
 // Counted for each key, so that whoever has the watchers' cannot displace the office.
 constexpr std::ptrdiff_t max_callers_per_key = 64;
 constexpr Duration redial_beat = 25ms;
+// A longer gap between two polls means that the caller stood still, which is not held against the wardens.
+constexpr Duration own_pause = 2 * redial_beat;
 constexpr FrameLimits warden_limits{.frame_bytes = 1 * kib, .send_queue_bytes = 4 * mib};
 constexpr FrameLimits caller_limits{.frame_bytes = 4 * mib, .send_queue_bytes = 1 * kib};
 
@@ -47,11 +49,14 @@ std::vector<std::optional<WardenStatus>> ask_wardens(const std::vector<WardenCon
                                               },
                                               [&, index](const Error& /*reason*/) { links[index].reset(); }});
   };
-  const Time deadline = loop.now() + limit;
+  Duration waited{};
+  Time last_poll = loop.now();
   Time next_dial{};
   loop.run([&] {
+    const Time now = loop.now();
+    waited += std::min(now - std::exchange(last_poll, now), own_pause);
     const auto is_answered = [](const auto& answer) { return answer.has_value(); };
-    if (loop.now() >= deadline || std::ranges::all_of(answers, is_answered)) loop.stop();
+    if (waited >= limit || std::ranges::all_of(answers, is_answered)) loop.stop();
     if (loop.now() < next_dial) return next_dial;
     for (std::size_t index = 0; index < wardens.size(); ++index) {
       if (!answers[index] && !links[index]) dial(index);

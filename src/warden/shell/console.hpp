@@ -21,7 +21,8 @@ struct WardenContact {
   PublicKey key{};
 };
 
-// Asks all at once, dialling again until `limit`. Nothing for a warden that has not answered by then.
+// Asks all at once, dialling again until `limit`, in which time that the caller stands still does not count.
+// Nothing for a warden that has not answered by then.
 std::vector<std::optional<WardenStatus>> ask_wardens(const std::vector<WardenContact>& wardens,
                                                      const SigningKey& console_key, const ToWarden& question,
                                                      Duration limit);
