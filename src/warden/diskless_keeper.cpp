@@ -57,6 +57,20 @@ bool DisklessKeeper::is_due(const Disk& process, Time turn) const {
          runtime_.now() >= std::min(turn, process.grant->lease.terms.expires - schedule_.slack() / 2);
 }
 
+bool DisklessKeeper::awaits_silent_host(const Disk& process, Time turn, Place next) const {
+  const Time now = runtime_.now();
+  const Duration max_wait = schedule_.slack() / 2;
+  if (next.host != process.place.host || !process.grant || now < turn ||
+      now >= std::min(turn + max_wait, process.grant->lease.terms.expires - max_wait))
+    return false;
+  for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
+    if (settings_.hosts[host].role == settings_.hosts[next.host].role &&
+        pool_.fell_silent_within(host, max_wait))
+      return true;
+  }
+  return false;
+}
+
 void DisklessKeeper::start_successor(std::string_view name, Disk& successor,
                                      const std::string& predecessors_variant, Incarnation& last,
                                      Health& health) {

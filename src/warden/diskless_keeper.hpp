@@ -32,6 +32,9 @@ class DisklessKeeper : protected Keeper {
   bool may_retry(const Health& health) const;
   // `turn` is when the schedule replaces it.
   bool is_due(const Disk& process, Time turn) const;
+  // At its turn, a process gives up to half of the slack to a host that has just fallen silent, rather than
+  // be followed on its own host, where an intruder may be waiting.
+  bool awaits_silent_host(const Disk& process, Time turn, Place next) const;
   // Gives the successor its incarnation, and another variant than its predecessor's, which is empty if none
   // runs.
   void start_successor(std::string_view name, Disk& successor, const std::string& predecessors_variant,

@@ -138,6 +138,11 @@ bool DoorKeeper::insists_on_moving(u16 door) const {
 
 bool DoorKeeper::awaits_room_elsewhere(u16 door, Place place) const {
   if (!insists_on_moving(door) || place.host != processes_of(door).front()->disk.place.host) return false;
+  // An operator's `rebuild` does not wait.
+  const Disk& serving = processes_of(door).front()->disk;
+  if (serving.incarnation > state_.doors.due_up_to &&
+      awaits_silent_host(serving, schedule_.door_turn_after(door, serving.created), place))
+    return true;
   return std::chrono::abs(runtime_.now() - last_failure_[door]) < wipe_patience &&
          std::ranges::any_of(state_.doors.bays, [&](const DoorBay& bay) {
            return bay.disk.place.host != place.host && bay.disk.is_ordered_to<Wipe>() &&

@@ -49,6 +49,8 @@ class Pool {
   const SeatAddresses* listed() const;
   // Null unless the host answers.
   const AgentReport* report(HostId host) const;
+  // It does not answer, but did within that time, and is not being replaced.
+  bool fell_silent_within(HostId host, Duration time) const;
   Condition condition(const Disk& disk) const;
   // How much longer than with a small state the running process may take to catch up.
   Duration time_for_state(const Disk& disk) const;

@@ -59,6 +59,9 @@ void StoreKeeper::replace(bool may_overlap) {
   if (!running.empty() && (!may_overlap || !needs_successor(*running.front()))) return;
   const std::optional<Place> place = may_retry(health_) ? fresh_place() : std::nullopt;
   if (!place) return;
+  if (settings_.shared_store && !running.empty() &&
+      awaits_silent_host(*running.front(), schedule_.vault_turn_after(running.front()->created), *place))
+    return;
   const std::string variant = running.empty() ? "" : running.front()->variant;
   start_successor("the vault", state_.vault.bays.emplace_back(Disk{.place = *place}), variant,
                   state_.vault.last_incarnation, health_);
