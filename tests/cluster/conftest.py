@@ -1,5 +1,6 @@
 """Fixtures for tests of real processes. README.md beside this file says how to write one."""
 
+import os
 import shutil
 import subprocess
 import tempfile
@@ -26,6 +27,13 @@ SMALL_SEGMENT_BITS = 8
 
 def pytest_addoption(parser):
     parser.addoption("--without-first", action="store_true", help="leave out the tests of first.txt, which `make test` runs")
+
+
+def pytest_configure(config):
+    """The kernel shares the CPU out by session, and each process of a cluster has its own. In the session of pytest,
+    all tests' loads, commands and proxies together would get one share among hundreds."""
+    if hasattr(config, "workerinput"):
+        os.setsid()
 
 
 def pytest_collection_modifyitems(config, items):

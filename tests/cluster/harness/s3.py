@@ -94,9 +94,10 @@ class Radosgw:
         assert done.returncode == 0, done.stderr
 
     def _start(self, *words):
+        """In a session of its own, like each process of a cluster: the kernel shares the CPU out by session."""
         with (self.home / "stderr.log").open("a") as log:
             self._running.append(subprocess.Popen(["setpriv", "--pdeathsig", "KILL", *map(str, words)],
-                                                  env=self._environment, stdout=log, stderr=log))
+                                                  env=self._environment, stdout=log, stderr=log, start_new_session=True))
         return self._running[-1]
 
 
