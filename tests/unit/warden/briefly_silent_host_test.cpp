@@ -10,8 +10,6 @@ namespace {
 // Two vault hosts that share a store, and two hosts for one door.
 class BrieflySilentHost : public testing::TestWithParam<Role> {
  protected:
-  BrieflySilentHost() { rig.run_for(1s); }
-
   std::vector<DiskStatus> processes() const {
     const WardenStatus status = rig.warden->status();
     if (GetParam() == Role::vault) return status.vaults;
@@ -26,6 +24,7 @@ class BrieflySilentHost : public testing::TestWithParam<Role> {
 
   // Cuts the other host's power so long before a turn, and runs until that turn has passed.
   RigHost& lose_other_host(Duration before_turn) {
+    rig.run_for(1s);
     serving = processes().back();
     RigHost& other = *rig.hosts[serving.place.host];
     EXPECT_TRUE(has_successor_within(2 * rig.settings.period));
