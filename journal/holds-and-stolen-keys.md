@@ -17,7 +17,10 @@ Marking looks at each hold of that one member, which its `max_holds` bounds.
 
 **Holds from before version 4** have no signer. Sparing them would leave the hole open for 30 days after the raise. So any revocation at their member ends them. That can cost an honest payee its guarantee, once, but nobody loses money.
 
-**Cost.** 45 bytes for each open hold, and one more insertion and removal. Transfers touch none of it. An audit needs `gateway-public-keys` once a key is revoked beside open holds.
+**Cost.** 45 bytes for each open hold, and one more insertion and removal. Transfers touch none of it.
+
+**The audit** cannot read the founding's keys from the journal. At first it demanded `gateway-public-keys` at any revocation beside open holds, and five of 300 seeds failed, since the simulated auditor has no such file.
+Without it, the audit now takes each founding key for its gateway's alone. If one was admitted again and revoked, it meets an expiry that it cannot explain, and only then asks for the file.
 
 ## The limit
 | Option | Why, or why not |

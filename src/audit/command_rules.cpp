@@ -119,7 +119,7 @@ class Command {
     }
     right_.first_member = state_.gateways[revocation.gateway].member;
     state_.gateways[revocation.gateway].admitted = false;
-    if (state_.version >= 4) end_holds_of(state_.gateways[revocation.gateway]);
+    if (state_.version >= 4) end_holds_of(revocation.gateway);
     return {};
   }
 
@@ -273,11 +273,14 @@ class Command {
     return !member || state_.accounts[account].member == member;
   }
 
-  // A hold from before version 4 may be any key's.
-  void end_holds_of(const Gateway& revoked) {
+  // A hold from before version 4 may be any key's. A founding key that is not known is its gateway's alone.
+  void end_holds_of(GatewayId number) {
+    const Gateway& revoked = state_.gateways[number];
     for (Hold hold : state_.holds.all()) {
       const auto signer = state_.hold_signers.find(hold.position);
-      const bool is_anothers = signer != state_.hold_signers.end() && signer->second.key != revoked.key;
+      const bool is_anothers =
+          signer != state_.hold_signers.end() &&
+          (signer->second.key != revoked.key || (!revoked.key && signer->second.gateway != number));
       if (state_.accounts[hold.debit].member != revoked.member || is_anothers) continue;
       state_.holds.erase(hold);
       hold.expires_at = std::min(hold.expires_at, right_.time);
@@ -334,6 +337,9 @@ class Command {
                   open->renews == right_.amount && (!along_with || open->last.gateway < number));
     if (!goes_on || along_with == number) return failure("it does not fit its stop command");
     if (!along_with && gateway.is_stopped) KEELHOLD_TRY(check_renews(gateway.last_stop));
+    for (auto& [position, signer] : state_.hold_signers) {
+      if (!gateway.key && signer.gateway == number) signer.key = key;
+    }
     gateway.key = key;
     gateway.last_stop = state_.position;
     gateway.is_stopped = true;

@@ -54,6 +54,21 @@ Expected<> check_none_is_due(const replay::State& state, Time time) {
   return {};
 }
 
+constexpr auto has_key = [](const auto& one) { return one.key.has_value(); };
+
+bool is_of_type(ByteView entry, EntryType type) {
+  const auto frame = entry.size() != JournalEntry::encoded_bytes ? frame_of(entry) : std::nullopt;
+  return frame && frame->head.type == static_cast<u8>(type);
+}
+
+Error lacks_founding_keys(Position position, std::string_view deed) {
+  return {fmt::format(
+      "the entry at position {} {}, and cannot be checked without the founding's keys: "
+      "`gateway-public-keys` beside the genesis file is missing, unreadable, or not the one that it names. "
+      "Copy it there again",
+      position, deed)};
+}
+
 }  // namespace
 
 Replay::Replay(const Opening& opening, u64 ring, u64 key_span, LedgerVersion opening_version)
@@ -117,29 +132,24 @@ std::optional<Replay> Replay::restore(codec::Reader& reader) {
   return restored;
 }
 
-// Rights go to every gateway that has the key, and a revocation ends every hold that the key has signed.
+// Rights go to every gateway that has the key.
 Expected<> Replay::check_can_follow(ByteView entry) const {
-  const bool is_later = !entry.empty() && entry.front() == version_3_format_byte;
-  const bool may_end_holds = !state_.hold_signers.empty() && entry.size() != JournalEntry::encoded_bytes;
-  const auto frame = is_later || may_end_holds ? frame_of(entry) : std::nullopt;
-  const auto is = [&](EntryType type) { return frame && frame->head.type == static_cast<u8>(type); };
-  const bool names_rights = is_later && is(EntryType::admission);
-  if (!names_rights && !(may_end_holds && is(EntryType::revocation))) return {};
-  const auto has_key = [](const auto& one) { return one.key.has_value(); };
-  if (std::ranges::all_of(state_.gateways, has_key) &&
-      (names_rights || std::ranges::all_of(std::views::values(state_.hold_signers), has_key)))
+  if (entry.empty() || entry.front() != version_3_format_byte || !is_of_type(entry, EntryType::admission) ||
+      std::ranges::all_of(state_.gateways, has_key))
     return {};
-  return failure(
-      "the entry at position {} {}, and cannot be checked without the founding's keys: "
-      "`gateway-public-keys` beside the genesis file is missing, unreadable, or not the one that it names. "
-      "Copy it there again",
-      position(), names_rights ? "names a key's rights" : "revokes a key while holds are open");
+  return tl::unexpected(lacks_founding_keys(position(), "names a key's rights"));
 }
 
 Expected<Entry> Replay::apply(ByteView entry) {
   KEELHOLD_TRY(check_can_follow(entry));
   const bool is_format1 = entry.size() == JournalEntry::encoded_bytes;
   auto followed = is_format1 ? follow_format1(entry) : follow_format3(entry);
+  // A founding key may have been admitted again, and then revoked as a key that the audit takes for another.
+  if (!followed && is_of_type(entry, EntryType::expiry) &&
+      state_.version >= 4 && state_.totals.operator_orders > 0 &&
+      !(std::ranges::all_of(std::views::values(state_.hold_signers), has_key) &&
+        std::ranges::all_of(state_.gateways, has_key)))
+    return tl::unexpected(lacks_founding_keys(position(), "ends a hold that may be a revoked key's"));
   if (!followed)
     return failure("the journal entry at position {} is wrong: {}", position(), followed.error().message);
   if (const FirstSide& side = followed->first; !is_format1 && side.is_of_call() && side.index == 0)

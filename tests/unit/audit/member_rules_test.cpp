@@ -140,20 +140,28 @@ TEST(MemberRules, AreTheSameWhenQuotasTimesAndClaimsAreUnruly) {
   EXPECT_GT(holds_ended_early, 20U);
 }
 
-TEST(MemberRules, AnAuditNeedsTheFoundingsKeysToFollowARevocationBesideOpenHolds) {
+TEST(MemberRules, AnAuditNeedsTheFoundingsKeysOnlyIfARevokedOneWasAdmittedAgain) {
   TestLedger test({.version = 4});
-  test.numbered(AdmitGateway{6, 0, TestLedger::public_key(0)});
-  test.call(0, PlaceHold{{0, 1, 5}, 60});
-  const Position revocation = test.numbered(RevokeGateway{6}).position;
+  const auto complaint = [&](std::span<const PublicKey> keys) {
+    Replay replay(test.shape().opening, limits::remembered_calls, Replay::default_key_span, 4);
+    replay.take_founding_keys(keys);
+    for (const Bytes& entry : test.journal()) {
+      if (const auto applied = replay.apply(entry); !applied) return applied.error().message;
+    }
+    return std::string("none");
+  };
+  for (const GatewayId gateway : {0, 3, 1, 4}) test.call(gateway, PlaceHold{{gateway, 2, 5}, 60});
+  test.numbered(RevokeGateway{3});
+  test.stop(StopGateway{4, 0});
   test.block();
-  Replay replay(test.shape().opening, limits::remembered_calls, Replay::default_key_span, 4);
-  for (Position position = 0; position < revocation; ++position)
-    ASSERT_TRUE(replay.apply(test.journal()[position]));
-  EXPECT_THAT(replay.apply(test.journal()[revocation]).error().message,
-              testing::HasSubstr("gateway-public-keys"));
-  replay.take_founding_keys(test.founding_keys());
-  ASSERT_TRUE(replay.apply(test.journal()[revocation]));
-  EXPECT_EQ(replay.apply(test.journal().back()).value().type(), EntryType::expiry);
+  EXPECT_EQ(test.state().holds().size(), 2U);
+  EXPECT_EQ(complaint({}), "none");
+
+  test.numbered(AdmitGateway{6, 0, TestLedger::public_key(0)});
+  test.numbered(RevokeGateway{6});
+  test.block();
+  EXPECT_THAT(complaint({}), testing::HasSubstr("gateway-public-keys"));
+  EXPECT_EQ(complaint(test.founding_keys()), "none");
 }
 
 TEST(MemberRules, NoStatementOfThemTakesAForgedEntry) {
