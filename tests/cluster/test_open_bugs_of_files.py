@@ -85,7 +85,7 @@ def test_four_large_files_fit_into_the_gateway_units_memory(new_cluster, new_gat
     cluster = new_cluster(shape=Shape(opening_balance=10**9))
     for member in 0, 1:
         list_member(cluster, member)
-    gateway, file = new_gateway(cluster), payroll(100_000, batches=10)
+    gateway, file = new_gateway(cluster), payroll(100_000, batches=13)
     with ThreadPoolExecutor(4) as pool:
         assert 200 in list(pool.map(lambda _: gateway.send("POST", DRY_RUN, file, NACHA).code, range(4)))
     peak = int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{gateway.process.pid}/status").read_text())[1]) << 10
