@@ -13,6 +13,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [C2812: Containers go on starting images that were replaced](c2812-containers-start-replaced-images.md)
 - [C2820: A gateway trusts its callers too far](c2820-a-gateway-trusts-its-callers.md)
 - [C2821: A gateway key's limit is easily passed](c2821-a-keys-limit-is-easily-passed.md)
+- [C2824: A NACHA request aborts a gateway that is short of descriptors](c2824-a-file-aborts-a-gateway-short-of-descriptors.md)
 - [G665: Payments wait for old history, and health does not say so](g665-payments-wait-for-old-history.md)
 - [G680: A replica's own pause costs it its witnesses](g680-a-pause-costs-a-replica-its-witnesses.md)
 - [G880: One dead witness stops a seat, if another has never had a copy](g880-a-witness-that-never-had-a-copy.md)
@@ -28,6 +29,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [G2813: A power cut at a vacancy stops payments, with every machine up](g2813-a-power-cut-at-a-vacancy.md)
 - [G2814: Going back to 0.3.2 stops payments, if hosts have moved](g2814-going-back-forgets-moved-hosts.md)
 - [G2819: Without the old outbox, a command cannot cancel the key that it has just drawn](g2819-a-command-cannot-cancel-its-own-key.md)
+- [G2823: NACHA jobs and an index's commands forget that the doors have moved](g2823-jobs-and-indexes-forget-moved-doors.md)
 - [R282: Statements go unanswered when every store is a bucket on a starved machine](r282-statements-starve-on-buckets.md)
 - [R413: An idle cluster on the shorter side of a fork is not rebuilt](r413-an-idle-fork-stops-rebuilds.md)
 - [R490: In some seeds the cluster stays stopped](r490-seeds-in-which-the-cluster-stays-stopped.md)
@@ -76,6 +78,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W2817: A leap of the clocks costs a later day its checkpoint](w2817-a-leap-costs-a-day-its-checkpoint.md)
 - [W2818: For a minute after a routing number is passed on, a payment to it is declined for good](w2818-a-passed-on-routing-number-declines-payments.md)
 - [W2822: A damaged checkpoint is never repaired](w2822-a-damaged-checkpoint-is-never-repaired.md)
+- [W2825: A search takes false returns for returns](w2825-a-search-takes-false-returns-for-returns.md)
 
 ## Ordering
 - [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md)
@@ -643,3 +646,11 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 
 ## Wrong answers and lost data
 - [W2110: A restore gives up every store's checkpoint with the newest segment](w2110-a-lost-last-segment-gives-up-every-checkpoint.md)
+
+## Rebuilds that stop
+- [R2701: A host that is silent for three seconds costs a vault its fresh host](r2701-a-brief-silence-costs-the-fresh-host.md)
+
+## Faults in tests and guides
+- [T2700: `up --history` times out, since each object takes eight syncs](t2700-a-first-store-takes-eight-syncs-an-object.md)
+- [T2702: A starved `status` calls sound wardens silent](t2702-a-starved-status-blames-the-wardens.md)
+- [T2703: All tests' servers and loads share one process's part of the CPU](t2703-all-tests-share-one-session.md)
