@@ -150,8 +150,18 @@ Expected<> check_marks(const Header& header, const CsvRow& row, std::vector<Colu
   return outcome;
 }
 
-Expected<> check_banks(const Header& header, const std::vector<ColumnMarks>& columns,
-                       const PayrollLayout& layout) {
+// How many cells name a bank, by column, among the texts that payments carry.
+using BankCells = std::map<std::size_t, std::size_t>;
+
+void count_banks(const Header& header, const CsvRow& row, BankCells& counts) {
+  for (const auto& [field, column] : header.columns) {
+    const bool is_text = field == reference || field == end_to_end_id || field == remittance;
+    if (is_text && column < row.cells.size() && names_a_bank(row.cells[column])) ++counts[column];
+  }
+}
+
+Expected<> check_banks(const Header& header, const std::vector<ColumnMarks>& columns, BankCells in_texts,
+                       std::size_t rows, const PayrollLayout& layout) {
   std::set<std::size_t> found;
   for (const ColumnMarks& marks : columns) {
     if (marks.names_banks()) found.insert(marks.column());
@@ -162,7 +172,9 @@ Expected<> check_banks(const Header& header, const std::vector<ColumnMarks>& col
     const auto is_heading = [&](const std::string& given) {
       return simplified(given) == simplified(heading);
     };
-    if (field != credit_member && is_heading_of_banks(heading) &&
+    // One invoice's number may have the right check digit by chance.
+    const bool has_banks = in_texts[column] > 1 && 2 * in_texts[column] >= rows;
+    if (field != credit_member && field != amount && (has_banks || is_heading_of_banks(heading)) &&
         std::ranges::none_of(layout.unchecked_columns, is_heading))
       found.insert(column);
   }
@@ -401,6 +413,7 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
   bool has_spare_cell = header->row.cells.back().empty();
   std::set<std::size_t> unheaded;
   FirstRows in_titles;
+  BankCells in_texts;
   const auto add = [&](const CsvRow& row) {
     const bool is_header = row.cells == headings;
     RowReader reader(*header, layout, row);
@@ -429,6 +442,7 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
     if (transfer->amount == 0) return file.zero_rows.push_back(row.number);
     if (const auto allowed = check_marks(*header, row, *checked); !allowed)
       return file.bad_rows.push_back({row.number, allowed.error().message});
+    count_banks(*header, row, in_texts);
     for (std::size_t column = 0; column < row.cells.size(); ++column) {
       if (header->row.cells[column].empty() && !row.cells[column].empty()) unheaded.insert(column);
     }
@@ -436,7 +450,7 @@ Expected<PayrollFile> read_payroll(std::string_view text, const PayrollLayout& l
     file.rows.push_back({row.number, std::move(*transfer)});
   };
   KEELHOLD_TRY(read_csv(text, header->separator, add));
-  KEELHOLD_TRY(check_banks(*header, *checked, layout));
+  KEELHOLD_TRY(check_banks(*header, *checked, in_texts, file.rows.size(), layout));
   auto currency = currency_of(*header, *checked, in_titles, layout);
   KEELHOLD_TRY(currency);
   file.currency = std::move(*currency);
