@@ -46,8 +46,14 @@ bool is_whole_records(std::string_view line) {
 // Editors add and drop trailing spaces, and an entry with no trace number ends in those.
 bool is_counted_in_bytes(std::string_view line) {
   const std::string_view trimmed = line.substr(0, line.find_last_not_of(' ') + 1);
+  const std::size_t before_trace = detail::has_addenda.column;
+  const bool is_entry = trimmed.starts_with('6');
+  // Such an entry of characters may have either size in bytes by chance, but then no digits where they are
+  // due.
+  if (is_entry && trimmed.size() == record_size && to_ascii(trimmed).size() <= before_trace)
+    return trimmed.find_first_not_of("0123456789", before_trace) == trimmed.npos;
   return is_whole_records(line) || is_whole_records(trimmed) ||
-         (trimmed.starts_with('6') && trimmed.size() == detail::has_addenda.column);
+         (is_entry && trimmed.size() == before_trace && (trimmed.ends_with('0') || trimmed.ends_with('1')));
 }
 
 // The fields that may hold more than ASCII, in order.

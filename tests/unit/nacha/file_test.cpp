@@ -1,4 +1,5 @@
 #include "nacha/file.hpp"
+#include "nacha/ascii.hpp"
 
 #include <gmock/gmock.h>
 
@@ -170,6 +171,19 @@ TEST(NachaFiles, AnAccentMovesNoFieldOfARecordThatIsCountedInBytes) {
       ASSERT_EQ(error_of(replaced(saved, "\n", end)), "accepted") << line << ':' << column;
       const File file = read(replaced(saved, "\n", end));
       EXPECT_EQ(rest_file(file, all(file, Status::rest)), expected);
+    }
+  }
+}
+
+TEST(NachaFiles, AnEntryOfCharactersWithNoTraceIsNotTakenForOneOfBytes) {
+  for (const std::string indicator : {"0", " "}) {
+    for (std::size_t accents = 1; accents <= 22; ++accents) {
+      const auto entry = [&](std::string_view letter) {
+        std::string line = "6222313801040012345          0000000310EMP-1          ";
+        for (std::size_t index = 0; index < 22; ++index) line += index < accents ? letter : "X";
+        return line + "S " + indicator + std::string(15, ' ');
+      };
+      EXPECT_EQ(line_to_ascii(entry("\xC3\x93")), entry("O")) << accents << indicator;
     }
   }
 }
