@@ -79,8 +79,9 @@ HttpResponse pay_file(std::string body, const nacha::PayOptions& options, nacha:
   }
   const auto report = nacha::pay(session, key_files, *file, options);
   if (!report) return refusal_of(report.error());
+  // Clients repeat a 503 at once, and each repeat would have one more part declined.
   if (report->stopped_by)
-    return refusal({problems::unavailable,
+    return refusal({problems::bad_file,
                     fmt::format("Some of the file is open, since {}.", nacha::explain_stop(*report))});
   JsonObject json = new_json_object();
   add_report(json, *file, *report);

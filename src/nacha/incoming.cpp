@@ -1,7 +1,5 @@
 #include "nacha/incoming.hpp"
 
-#include <set>
-
 #include "client/text_forms.hpp"
 #include "nacha/ascii.hpp"
 #include "nacha/payments.hpp"
@@ -18,6 +16,7 @@ struct WindowEnd {
   SequenceNumber sequence = 0;  // of the member's event
   Time time;
   Form form = Form::first;
+  Position position = 0;
 };
 
 // It is at the start of the feed if the window is not the member's.
@@ -34,7 +33,7 @@ Outcome<WindowEnd> end_of(Session& session, WindowNumber window) {
   if (!event) return session.unread(ReadError::unavailable);
   const EntryHead& head = event->view.head;
   return WindowEnd{event->view.sequence_of(acting.gateway.member().value_or(0)), head.time,
-                   head.amount >= 4 ? Form::second : Form::first};
+                   head.amount >= 4 ? Form::second : Form::first, reading->entry};
 }
 
 std::string header_for(const Listing& own, WindowNumber window, Time closed) {
@@ -79,9 +78,66 @@ class Forms {
   std::vector<WindowEnd> ends_;  // newest first
 };
 
+// What the member's listing was in one window. It reads the feed only if a listing has changed since.
+class PastListing {
+ public:
+  PastListing(Session& session, const WindowEnd& begin, const WindowEnd& end)
+      : session_(session), begin_(begin), end_(end) {}
+
+  Outcome<std::optional<AccountId>> first_inbox() {
+    if (is_unchanged()) return session_.own().listing.inbox;
+    std::optional<AccountId> inbox;
+    const auto take = [&](SequenceNumber /*sequence*/, const Entry& entry) {
+      if (const auto* listed = std::get_if<tail::Listed>(&entry.tail)) inbox = listed->listing.inbox;
+      if (session_.is_incoming(entry)) inbox = entry.credit;
+      return inbox.has_value();
+    };
+    return read_back(begin_.sequence, take).map([&] { return inbox; });
+  }
+
+  // Whether another key was listed throughout the window. The ledger takes the former one with no end.
+  Outcome<bool> had_replaced(const PublicKey& key) {
+    if (key == session_.own().listing.envelope_key) return false;
+    if (is_unchanged()) return true;
+    const auto take = [&](SequenceNumber sequence, const Entry& entry) {
+      if (const auto* listed = std::get_if<tail::Listed>(&entry.tail))
+        last_key_ = {sequence, listed->listing.envelope_key};
+      return last_key_.has_value();
+    };
+    if (!last_key_) {
+      if (auto read = read_back(end_.sequence, take); !read) return tl::unexpected(read.error());
+    }
+    const auto& [since, listed] = last_key_.emplace(last_key_.value_or(std::pair(end_.sequence, key)));
+    return since <= begin_.sequence && listed != key;
+  }
+
+ private:
+  bool is_unchanged() const { return session_.own().changed_at < begin_.position; }
+
+  // Page by page, each from its oldest event on, until `take` has found something in one.
+  Outcome<> read_back(SequenceNumber last, const std::function<bool(SequenceNumber, const Entry&)>& take) {
+    for (bool is_found = false; last > 0 && !is_found;) {
+      const SequenceNumber after = last - std::min<u64>(last, PageQuery::max_entries);
+      auto read = session_.read_feed(after, last, [&](SequenceNumber sequence, const PageEntry& event) {
+        const auto entry = decode_view(event.view);
+        if (entry && entry->verdict == Verdict::ok) is_found = take(sequence, *entry);
+      });
+      if (!read) return read;
+      last = after;
+    }
+    return {};
+  }
+
+  Session& session_;
+  WindowEnd begin_;
+  WindowEnd end_;
+  std::optional<std::pair<SequenceNumber, PublicKey>> last_key_;
+};
+
 class Export {
  public:
-  Export(Session& session, Forms forms) : session_(session), forms_(std::move(forms)) {}
+  Export(Session& session, Forms forms, const PastListing& listing)
+      : session_(session), forms_(std::move(forms)), listing_(listing) {}
 
   void take(SequenceNumber sequence, const PageEntry& event) {
     auto entry = decode_view(event.view);
@@ -90,10 +146,12 @@ class Export {
       return;
     }
     if (entry->verdict != Verdict::ok) return;
-    if (const auto* listed = std::get_if<tail::Listed>(&entry->tail)) inboxes_.insert(listed->listing.inbox);
+    if (const auto* listed = std::get_if<tail::Listed>(&entry->tail))
+      inboxes_[event.position] = listed->listing.inbox;
     if (session_.is_incoming(*entry)) {
-      inboxes_.insert(entry->credit);
-      const auto routed = open(event.position, *entry, sequence, forms_.own());
+      if (inboxes_.empty()) inboxes_[0] = entry->credit;
+      const auto routed =
+          check_key(*entry).and_then([&] { return open(event.position, *entry, sequence, forms_.own()); });
       add(event.position, entry->amount, routed.and_then(entry_for));
     } else if (entry->type() == EntryType::return_payment && entry->second_member == session_.own().member) {
       returns_.push_back({sequence, {event.position, std::move(*entry)}});
@@ -137,9 +195,13 @@ class Export {
     if (const auto read = File::read(bytes_of(*text)); !read)
       return refuse("the window's file would be wrong, so read the feed: {}", read.error().message);
     incoming_.file = std::move(*text);
-    inboxes_.insert(session_.own().listing.inbox);
     for (const auto& [account, other] : others_) {
-      if (inboxes_.contains(account))
+      if (inboxes_.empty() || other.first < inboxes_.begin()->first) {
+        const auto first = listing_.first_inbox();
+        if (!first) return tl::unexpected(first.error());
+        inboxes_[0] = *first;
+      }
+      if (std::prev(inboxes_.upper_bound(other.first))->second == account)
         leave_out(other.first, other.second, "it is no payment by routing number");
     }
     std::ranges::sort(incoming_.left_out, {}, &LeftOut::position);
@@ -176,6 +238,18 @@ class Export {
     incoming_.sum += amount;
     batches_[{std::move(entry->batch), is_apart}].push_back(
         {{entry->order, incoming_.count}, std::move(entry->records)});
+  }
+
+  // Or any member could fail every export of one that has lost a key. The first form keeps what opens.
+  Expected<> check_key(const Entry& entry) {
+    const auto payment = payment_of(entry);
+    KEELHOLD_ASSERT(payment);
+    const PublicKey key = payee_key_of(payment->envelope);
+    if (!outcome_ || (forms_.own() == Form::first && session_.acting().payments.has_key(key))) return {};
+    const auto is_replaced = listing_.had_replaced(key);
+    if (!is_replaced) outcome_ = tl::unexpected(is_replaced.error());
+    if (!is_replaced.value_or(true)) return {};
+    return failure("its envelope is for a key that was replaced before this window");
   }
 
   // An envelope that its payer has spoilt never opens. One whose key is missing may, so that fails the
@@ -226,12 +300,13 @@ class Export {
 
   Session& session_;
   Forms forms_;
+  PastListing listing_;
   Outcome<> outcome_;
   Incoming incoming_;
   std::size_t records_ = 0;
   std::map<std::pair<std::string, bool>, std::vector<Row>> batches_;  // by header, and returns apart
   std::vector<std::pair<SequenceNumber, StatementLine>> returns_;
-  std::set<AccountId> inboxes_;
+  std::map<Position, std::optional<AccountId>> inboxes_;  // by when each became the inbox
   std::vector<std::pair<AccountId, std::pair<Position, Amount>>> others_;
 };
 
@@ -243,7 +318,7 @@ Outcome<Incoming> read_incoming(Session& session, WindowNumber window) {
   if (end->sequence == 0) return refuse("this member has no window {}", window);
   const auto begin = window > 1 ? end_of(session, window - 1) : WindowEnd();
   if (!begin) return tl::unexpected(begin.error());
-  Export gathered(session, Forms(session, window, *begin, *end));
+  Export gathered(session, Forms(session, window, *begin, *end), PastListing(session, *begin, *end));
   // Only now, so that they have every payer of the closed window.
   return session.read_listings()
       .and_then([&] {

@@ -25,6 +25,7 @@ class Run {
         options_(options),
         parts_(file),
         is_decided_(parts_.count()),
+        has_returns_(parts_.count()),
         sums_(parts_.count()) {
     report_.name = parts_.name();
     report_.fates.resize(file.entries().size());
@@ -116,6 +117,8 @@ class Run {
       for (; first < end && !trouble_ && in_flight < max_parts_in_flight; ++first) {
         if (is_decided_[first]) continue;
         if (in_flight > 0 && (sum_in_flight + sums_[first]) * shares_of_room > room_) break;
+        // No read tells how much of `max_returns` is left.
+        if (in_flight > 0 && has_returns_[first]) break;
         if (auto started = start(first); !started) return started;
         ++in_flight;
         sum_in_flight += sums_[first];
@@ -189,6 +192,9 @@ class Run {
       const auto parties = payment != nullptr ? session_.acting().payments.open(*payment) : std::nullopt;
       if (parties && parties->creditor.account != detail::account.text(entry.records))
         return taken(fmt::format("it has another DFI account number on line {}", entry.line));
+      // A run that knew of an earlier return has recorded that so.
+      if (payment != nullptr && payment->amount == 0 && entry.amount() > 0)
+        report_.returned_earlier.insert(*index);
       const Verdict verdict = answer.result.verdict_of(place);
       const Status if_ok = answer.is_replay ? Status::already_paid : Status::paid;
       report_.fates[*index] = {verdict == Verdict::ok ? if_ok : Status::declined, verdict,
@@ -237,7 +243,7 @@ class Run {
         if (report_.fates[index].status == Status::unpaid)
           report_.fates[index] = {Status::declined, Verdict::invalid};
       }
-      report_.returned_earlier = std::move(handed_on.returned);
+      report_.returned_earlier.merge(handed_on.returned);
     });
   }
 
@@ -290,6 +296,7 @@ class Run {
                     entry.line, means_.account);
     }
     sums_[index / Parts::entries_per_part] += entry.amount();
+    if (is_return) has_returns_[index / Parts::entries_per_part] = true;
     needs.total += entry.amount();
     if (!is_own) needs.to_others += entry.amount();
     return {};
@@ -365,8 +372,9 @@ class Run {
   const PayOptions& options_;
   Parts parts_;
   Report report_;
-  std::vector<bool> is_decided_;  // by part
-  std::vector<Amount> sums_;      // that each is to pay, once that is planned
+  std::vector<bool> is_decided_;   // by part
+  std::vector<bool> has_returns_;  // still to send
+  std::vector<Amount> sums_;       // that each is to pay, once that is planned
   std::size_t decided_entries_ = 0;
   __int128 room_ = 0;
   std::optional<Verdict> trouble_;

@@ -62,7 +62,8 @@ def test_what_was_handed_on_before_a_restore_is_not_paid_after_it(bank, new_gate
 
     assert counts(pay(bank, payroll, "--rest", rest, "--returns", back, *earlier)) == {"paid": 1, "declined": 1, "rest": 1}
     assert rest.read_text() == first_rest.read_text() and entries_in(back.read_text()) == []
-    assert counts(pay(bank, payroll, "--rest", rest)) == {"already_paid": 1, "declined": 1, "rest": 1}
+    assert counts(pay(bank, payroll, "--rest", rest, "--returns", back)) == {"already_paid": 1, "declined": 1, "rest": 1}
+    assert entries_in(back.read_text()) == []
     assert gains(bank, 4, 0, 1, 2) == [-300, 0, 300, 0]
     bank.run(*order)
     assert counts(pay(bank, returns(*posted), debit=1)) == {"paid": 2}
@@ -103,6 +104,38 @@ def test_the_payers_trouble_declines_one_part_and_leaves_the_others_open(bank):
 
     bank.run("set-account-state", 0, "frozen")
     assert counts(pay(bank, nacha([ADA._replace(routing=ROUTING[0]), *few], modifier="C"))) == {"declined": 1, "paid": 3 * PART}
+
+
+def test_a_limit_on_returns_declines_one_part_and_is_not_repeated(bank, new_gateway):
+    entries = [Entry(ROUTING[1], str(index), 1, trace=f"{ROUTING[0][:8]}{index + 1:07}") for index in range(4 * PART)]
+    assert counts(pay(bank, nacha(entries))) == {"paid": 4 * PART}
+    admin("set-limits", "--dir", bank.dir, "--institution", 1, "--max-returns", 2 * PART - 1)
+    gateway = new_gateway(bank, "--gateway", 1)
+    stopped = gateway.insist("/v1/nacha", None, returns(*entries).encode(), {"Content-Type": "application/x-nacha"})
+    assert said(stopped) == "bad-file" and "1 are declined for good, and 280 were not sent" in stopped.body["detail"]
+
+
+def test_a_closed_window_keeps_its_inbox(bank):
+    def relist(inbox: int, key: str) -> None:
+        admin("set-member", "--dir", bank.dir, "--institution", 1, "--routing", ROUTING[1], "--name", "Moved", "--inbox", inbox,
+              "--envelope-key", key)
+
+    def left_out(window: int) -> list[int]:
+        told = bank.json("export", "--gateway", 1, "--window", window, "--format", "nacha", check=False)
+        return [int(one["amount"]) for one in told["left_out"]]
+
+    key = next(one for one in bank.json("members", "--gateway", 1)["members"] if one["routing"] == ROUTING[1])["envelope_key"]
+    for window in 1, 2:
+        bank.run("transfer", 4, 1, 700)
+        bank.run("transfer", 4, 5, 2500)
+        admin("close-window", "--dir", bank.dir, "--window", window)
+    assert left_out(1) == left_out(2) == [700]
+    bank.run("transfer", 4, 5, 1)
+    relist(5, key)
+    bank.run("transfer", 4, 5, 2)
+    bank.run("transfer", 4, 1, 3)
+    admin("close-window", "--dir", bank.dir, "--window", 3)
+    assert left_out(1) == left_out(2) == [700] and left_out(3) == [2]
 
 
 def test_a_return_is_not_sent_to_be_declined_or_on_a_guess(bank, new_gateway):
