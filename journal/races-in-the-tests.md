@@ -18,7 +18,12 @@ Both of those tests were new or changed in this release. Reading about 2,400 lin
 
 ## What is left
 When six tests of buckets ran at once on those cores, radosgw itself timed out. The three tests of a failing service then found no whole store within two minutes, in both rounds, and the roaming attack left statements unanswered ([R282](bugs/r282-statements-starve-on-buckets.md)).
-CI spreads them out, and keeps about half of its cores idle. We changed none of them, so they can still fail on a starved machine.
+radosgw had far less than its share of the CPU, which [is fixed](bugs/t2703-all-tests-share-one-session.md). They can still fail with a third of the cores that CI gives them.
+
+Once [`up --history` was quick](bugs/t2700-a-first-store-takes-eight-syncs-an-object.md), `test_a_refill_that_is_cut_short…` failed further on, beside one other test on three cores. It asked for 200 statements at once, with half a million entries.
+Those take three cores 15 s, and `bench` waits for 30, so it asserted a speed. It now asks for the same statements in five rounds, and checks the same.
+
+The test of hostile doors passed once more, on three cores that it shared with two clusters that were overloaded. Its failure has still not been repeated.
 
 `test_two_seats_of_four_are_lost_and_then_three` failed once, on a full machine. Its kill fell between an agent's making a host's first `disks` folder and putting anything in it, and `recover` then took the empty folder for a volume that is not mounted.
 That refusal is safe and says what to do, but it is false, so the test stays as it is. The agent should make the folder under another name, and rename it once it has its lock file. It [now does](bugs/r2100-a-kill-leaves-an-empty-folder.md).

@@ -43,7 +43,7 @@ At first the moving attacker and the warden's thief quietly put the size back to
 
 ## On real processes
 Six seats lost a site under load in 20 runs of 20. Nine seats, eight beside a liar, and the operators' tools at six have had five runs each, so those tests wait in [a patch](alternatives/more-tests-of-spare-seats.patch).
-One run at eight failed, when a single reading of `status` on a starved machine counted two more seats as lost. We took that for wardens that were over a second late, and did not trace it. The test now waits for the reading.
+One run at eight failed, when a single reading of `status` on a starved machine counted two more seats as lost. We took that for wardens that were over a second late, and did not trace it. The test now waits for the reading. [One cause](bugs/t2702-a-starved-status-blames-the-wardens.md) was found later, in `status` itself.
 
 ## Speed: not shown
 These are single runs of `bench/across_sites.py`, at 5d3c84a1, on 12 cores of a busy machine. The seats shared eight, with one door each and copies of one compilation. Every answer was checked. Times are in ms.

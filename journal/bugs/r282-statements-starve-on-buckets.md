@@ -21,4 +21,6 @@ Such a reply is verified like any other, and each seat has its own room for them
 
 **Still open.** With that fix, the roaming attack failed again at a load of 120 on 32 cores: 9 of 692 statements went unanswered, and others took up to 69 s. It did so once more at a load of about 150, with 9 of 13,581 requests. [The tests of a failing service](../races-in-the-tests.md#what-is-left) also fail when radosgw is starved.
 
+In all those runs radosgw had [far less than its share of the CPU](t2703-all-tests-share-one-session.md), which is fixed. That may explain the runs, but not the unit test that is expected to fail.
+
 **Tests.** `Queries.AreAnsweredInTheEndThoughEveryVaultTakesFiveSeconds`. `Queries.StatementsBeginWithinAMinuteIfASlowServiceCanReadThatMuch` is expected to fail. It imitates a slow service, and we have not shown that the runs above failed for the same reason.

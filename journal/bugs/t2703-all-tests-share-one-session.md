@@ -10,4 +10,16 @@ Every radosgw, its disk, every relay, load and `status`, of all tests at once, w
 
 **Fix.** Each of pytest's workers begins a session, so that a test has the share that it has when it runs alone. So does each daemon of Ceph. No limit, workload or assertion has changed.
 
+`[down-errors]` ran once each way, with the same programs on three cores. Six busy loops in pytest's session stood for the other workers.
+
+| | radosgw's mean latency, by 10 s | The test |
+|---|---|---|
+| One session | 0.2 to 0.6 s, under load | Stopped by hand after 220 s, unfinished |
+| A session each | 0.01 to 0.1 s | Passed in 50 s |
+
 **Cost.** Ctrl-C reaches only pytest itself, which then ends its workers.
+
+**What is left.** It makes no CPU. Two of these tests and one of hostile doors, on three cores, both failed with the fix: linking took a third of the time, starts took 5 to 20 s, and the leases of a 20 s period ended. CI has three cores for each test.
+The vaults also ask much: about 20 requests for each segment that is stored, since at this period each new vault looks at the open pages again, and the scrub reads everything. We did not reduce that.
+
+**Test.** None fails for certain without the fix, since it takes a starved machine.
