@@ -9,6 +9,6 @@
 **Fix.** Beyond a cluster's founding, a segment that ends in a `recovery` entry or a run of `void_ids` is an abandoned recovery's, and is passed over. That also mends stores which are spoiled already.
 Writing to the stores only after the commit would not do: a finished recovery can be abandoned too.
 
-**Cost.** None. A segment that is sealed by a repeated stop or delegation just before the `recovery` entry is still not recognised.
+**Cost.** None. This fix was incomplete: see W2350.
 
 **Test.** `test_a_second_choice_of_flags_keeps_the_history_that_the_first_kept`.

@@ -348,7 +348,7 @@ Action settle_window_command(CLI::App& command) {
   command
       .add_option_function<Position>(
           "--closed-at", [closed_at](Position position) { *closed_at = position; },
-          "The journal position of its closing. Needed if that came after a recovery which was not Complete")
+          "The journal position of its closing. Needed if that came after a recovery")
       ->transform(whole_number());
   return motion_action(
       command,

@@ -205,6 +205,9 @@ Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, con
   }
   if (directory.root() != lost.root() && !plan->keys)
     KEELHOLD_TRY(copy_gateways_notes(served_from(*cluster, lost), directory));
+  // The mark of fresh hosts: see configure_recycling().
+  if (is_local && fs::exists(served_from(*cluster, lost).recycler_home(0).parent_path()))
+    fs::create_directory(directory.recycler_home(0).parent_path());
   // It may have been started while its journal was executed again.
   KEELHOLD_TRY(check_silent(*cluster, lost));
   return successor.commit(replacement);

@@ -6,6 +6,7 @@
 #include "cluster/plan.hpp"
 #include "cluster/provision.hpp"
 #include "cluster/restated.hpp"
+#include "disaster/holes.hpp"
 #include "disaster/later_clusters.hpp"
 #include "disaster/passed_over.hpp"
 #include "host/open_store.hpp"
@@ -334,6 +335,12 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
                            most_blank_logs, survivors.keep_stores, survivors.date,
                            survivors.accept_lost_history, restated->delegation, restated->version},
                           sink);
+  // Such a restore reads no old segment, so it takes a damaged one for intact.
+  if (salvaged && survivors.keep_stores && !survivors.accept_lost_history) {
+    const auto founded = load_recovery_terms(cluster, lost);
+    KEELHOLD_TRY(founded);
+    salvaged->terms.holes = joined(salvaged->terms.holes, founded->value_or(RecoveryTerms{}).holes);
+  }
   if (!salvaged || salvaged->terms.delegation.number >= restated->noted) return salvaged;
   return failure(
       "{} is not signed for this cluster, and the disks lack it: put the cluster's founding.motion beside "

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "audit/any_entry.hpp"
+#include "disaster/abandoned_recovery.hpp"
 
 namespace keelhold {
 namespace {
@@ -17,13 +18,15 @@ class Trial {
 
   NextSegment next_after(Reenactment& so_far) {
     Versions held = versions_after(so_far);
+    const bool has_leap = drop_leaps(held, so_far);
     const bool is_in_doubt = held.size() > 1 || may_be_given_up(so_far);
-    NextSegment next{.has_only_rivals = !held.empty() && is_past_recovery(so_far)};
+    NextSegment next{.has_only_rivals = held.empty() ? has_leap : is_past_recovery(so_far)};
     for (auto& [root, entries] : held) {
       if (entries && is_in_doubt && !leads_on(so_far.fork(), *entries)) continue;
       next.has_only_rivals = false;
       if (entries) next.versions[root] = std::move(*entries);
     }
+    drop_restatements(next.versions);
     // What could not be read may be the journal's own, or may have told it from a rival.
     return has_unread_ ? NextSegment{} : next;
   }
@@ -55,6 +58,15 @@ class Trial {
     return all;
   }
 
+  // Says whether there were any. Those that this cluster was founded on stay.
+  bool drop_leaps(Versions& versions, const Reenactment& so_far) const {
+    if ((number_after(so_far) + 1) * cluster_.segment_entries() <= cluster_.first_entries()) return false;
+    const auto is_leap = [](const auto& version) {
+      return version.second && ends_in_a_leap(*version.second);
+    };
+    return std::erase_if(versions, is_leap) > 0;
+  }
+
   // A copy of the ledger is too dear for every segment. Those that were given up run on without a gap from
   // where this cluster began.
   bool may_be_given_up(const Reenactment& so_far) {
@@ -82,7 +94,8 @@ class Trial {
     const bool is_anchored = !descent_ || is_past_recovery(copy);
     // A long call may span it, and is executed only at its end.
     if (is_anchored && copy.journal().size() > size_before) return true;
-    const Versions further = versions_after(copy);
+    Versions further = versions_after(copy);
+    drop_leaps(further, copy);
     if (further.empty()) return is_anchored;
     return std::ranges::any_of(further, [&](const auto& version) {
       return version.second && leads_on(further.size() > 1 ? copy.fork() : std::move(copy), *version.second);

@@ -5,8 +5,8 @@
 #include <ranges>
 
 #include "audit/any_entry.hpp"
-#include "disaster/abandoned_recovery.hpp"
 #include "disaster/findings.hpp"
+#include "disaster/holes.hpp"
 #include "disaster/reenactment.hpp"
 #include "disaster/rival_segments.hpp"
 #include "disaster/stored_state.hpp"
@@ -202,6 +202,7 @@ class Salvager {
     if (lacks_last_entry_) KEELHOLD_TRY(history_.check_all_was_read());
     if (trail_.state && !orders_.keep_stores) KEELHOLD_TRY(take_journal(trail_.state->ledger().journal()));
     if (orders_.accept_lost_history) KEELHOLD_TRY(pass_journal(trail_.state->ledger().journal()));
+    if (orders_.keep_stores && !orders_.accept_lost_history) holes_ = unlisted_segments(remains_, sealed());
     while (segments_end() > sealed()) {
       const auto taken = take_later_segment();
       KEELHOLD_TRY(taken);
@@ -351,9 +352,7 @@ class Salvager {
     for (const auto& [range, disk] : remains_.segments) {
       if (range.end > sealed()) ahead.insert(disk.seat);
     }
-    const auto next_of = [&](Seat seat) {
-      return without_abandoned_recoveries(cluster_, sealed(), next_segment(cluster_, history_, seat, reenactment_));
-    };
+    const auto next_of = [&](Seat seat) { return next_segment(cluster_, history_, seat, reenactment_); };
     const std::map<Digest, Bytes> versions = (orders_.trusted ? next_of(*orders_.trusted) : NextSegment{}).versions;
     if (versions.empty() && orders_.trusted) KEELHOLD_TRY(history_.check_all_was_read(orders_.trusted));
     if (versions.empty()) std::erase_if(ahead, [&](Seat seat) { return next_of(seat).has_only_rivals; });

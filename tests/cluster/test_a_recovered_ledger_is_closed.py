@@ -4,6 +4,7 @@ import shutil
 from contextlib import contextmanager
 from pathlib import Path
 
+import pytest
 from harness import keelhold, wait_until
 from harness.alarms import begins_and_ends
 from harness.gateway import dated_key
@@ -84,10 +85,14 @@ def test_a_dismissal_and_the_version_outlive_a_second_recovery_from_an_older_sto
     assert "founding.motion" in keelhold(*again, check=False).stderr
 
 
-def test_old_disks_that_pass_for_complete_give_no_number_out_again(cluster, scratch):
+@pytest.mark.parametrize("version", [None, 2, 3])
+def test_old_disks_that_pass_for_complete_give_no_number_out_again(new_cluster, scratch, version):
     def open_account(member):
         return admin("open-accounts", "--dir", cluster.dir, "--institution", member, "--count", 1)
 
+    cluster = new_cluster(version=version and 2)
+    if version:
+        cluster.raise_version(version)
     cluster.transfer(0, 1, 5)
     cluster.down()
     snapshot = shutil.copytree(cluster.dir, scratch / "snapshot", symlinks=True)
@@ -101,13 +106,16 @@ def test_old_disks_that_pass_for_complete_give_no_number_out_again(cluster, scra
     opened = open_account(2)
     assert opened["first_account"] > lost["first_account"] and opened["position"] > paid["position"]
     assert cluster.transfer(0, 1, 5)["id"] > paid["id"]
+    assert cluster.json("audit")["complete"]
 
 
 def test_a_new_directory_gets_the_envelope_keys_and_a_lost_console_key_is_made_anew(cluster, scratch):
     make_key(envelope_key := cluster.dir / "envelope-keys" / "0")
     cluster.down()
     (cluster.dir / "keys" / "console").unlink()
+    (cluster.dir / "recycling").mkdir()  # as `up --fresh-hosts` leaves it
     cluster.run("recover", "--into", new := scratch / "new", "--plan", cluster.dir / "cluster.toml")
+    assert (new / "recycling").is_dir()
     copy = new / "envelope-keys" / "0"
     assert (copy.read_bytes(), copy.stat().st_mode) == (envelope_key.read_bytes(), envelope_key.stat().st_mode)
     assert admin("show", new / "keys" / "console")["public_key"] in (new / "wardens/seat0/warden.toml").read_text()

@@ -77,6 +77,13 @@ def test_a_cluster_with_an_accepted_hole_is_recovered(new_cluster, survivors):
     sealed = vault_of(cluster, 0)["sealed"]
     seal_segments(cluster)
     wait_until("later segments are safe", lambda: dropped_below(cluster) > sealed)
+    wait_until("seat 0 has a checkpoint", lambda: vault_of(cluster, 0)["has_checkpoint"])
+    cluster.down()
+    lose_every_replica(cluster)
+    restore = ["recover", "--examine", "--trust-seat", 0, "--keep-stores", "--store", f"0={store_of(cluster, 0)}"]
+    assert cluster.json(*restore)["holes"] == [{"first_segment": 2, "last_segment": 2}]
+    (store_of(cluster, 0) / f"segment/0/0/0/2-{64 * '0'}.0").write_text("damaged")
+    assert cluster.json(*restore)["holes"] == [{"first_segment": 2, "last_segment": 2}], "only the founding tells"
 
 
 def test_an_acceptance_covers_a_loss_of_the_newest_segment(new_cluster):

@@ -6,7 +6,8 @@ import pytest
 from keelhold import Gateway, Payment
 
 from harness import PATIENCE_S, keelhold, stores, wait_until
-from harness.trace import Row
+from harness.machines import admin, make_key
+from harness.trace import Row, Shape
 from test_restore import stored_heights
 
 SEGMENT = 64
@@ -77,6 +78,29 @@ def test_segments_that_were_given_up_mislead_neither_audit_nor_recover(new_clust
     assert cluster.json(*examine)["stores_end"]["position"] >= end
     shutil.rmtree(checkpoints)
     assert cluster.json(*examine)["stores_end"]["position"] == end and 70 + cluster.shape.gateways + 2 < stored
+
+
+@pytest.mark.parametrize(("gateways", "cut_at", "spoilt"), [(16, 127, 1), (100, 114, 2)],
+                         ids=["a-restated-order-seals-it", "the-leap-fills-a-further-one"])
+def test_abandoned_restores_spoil_no_store(new_cluster, new_gateway, gateways, cut_at, spoilt):
+    cluster = new_cluster(segment_bits=6, doors=0, shape=Shape(accounts=400, gateways=gateways))
+    pay(cluster, new_gateway, "kept", cut_at)
+    wait_until("seat 0 has a checkpoint", lambda: any(vault["has_checkpoint"] for vault in cluster.seat(0)["vaults"]))
+    store = stores.store_of(cluster, 0)
+    earlier = shutil.copytree(store / "checkpoint", cluster.home / "earlier")
+    pay(cluster, new_gateway, "cut", 30)
+    admin("delegate", "--dir", cluster.dir, "--appoint", make_key(cluster.home / "officer"))
+    cluster.down()
+    shutil.rmtree(store / "checkpoint")
+    earlier.rename(store / "checkpoint")
+    lose_every_replica(cluster)
+    restore = ["recover", "--trust-seat", 0, "--keep-stores"]
+    for abandoned in "first", "second":
+        found = cluster.json(*restore, "--into", cluster.home / abandoned, "--plan", cluster.dir / "cluster.toml")
+        assert found["stores_end"]["position"] == cut_at
+    assert len(stores.copies_of(store, spoilt)) == 2, "set-up"
+    keelhold("store", "verify", store, "--dir", cluster.dir)
+    assert cluster.json(*restore)["stores_end"]["position"] == cut_at
 
 
 @pytest.mark.parametrize("flags", [[], ["--keep-stores"]])

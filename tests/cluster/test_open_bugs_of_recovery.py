@@ -124,6 +124,27 @@ def test_a_lost_capture_can_be_repeated_though_its_hold_ran_out_in_the_outage(ba
     expect(capture() == "settled", "the payee has nothing")
 
 
+@known_bug("W2353")
+def test_a_lost_capture_can_be_repeated_though_its_payers_key_is_revoked_again(bank, new_gateway):
+    def capture():
+        return payee.insist(f"/v1/entries/{hold['position']}/capture", "checkout", {}).body["status"]
+
+    hold = bank.json("hold", "--gateway", 0, 4, 5, 700, "--hold-timeout", 3600)
+    payee = new_gateway(bank, "--gateway", 1)
+    fill_a_segment(bank)
+    assert capture() == "settled"
+    admin("revoke-gateway", "--dir", bank.dir, "--gateway", 0)
+    payee.stop()
+    bank.down()
+    lose_every_replica(bank)
+    bank.run("recover", "--trust-seat", 0)
+    bank.up(opens=False)
+    admin("revoke-gateway", "--dir", bank.dir, "--gateway", 0)
+    bank.open_ledger()
+    payee.start()
+    expect(capture() == "settled", "the payee has nothing")
+
+
 @known_bug("W2402")
 def test_a_return_that_was_handed_on_before_a_restore_is_not_paid_after_it(bank):
     def send_back():

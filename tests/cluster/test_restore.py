@@ -59,9 +59,12 @@ def assert_restored(cluster, journal, end):
     stores.wait_until_history_is_complete(cluster)
 
 
-@pytest.mark.parametrize("segment_bits", [8, 16], ids=["segments", "only-checkpoints"])
-def test_the_guide_restores_a_cluster_from_its_stores(new_cluster, segment_bits):
-    cluster = new_cluster(segment_bits=segment_bits)
+@pytest.mark.parametrize(("segment_bits", "version"), [(8, None), (16, None), (8, 2), (8, 3)],
+                         ids=["segments", "only-checkpoints", "version-2", "version-3"])
+def test_the_guide_restores_a_cluster_from_its_stores(new_cluster, segment_bits, version):
+    cluster = new_cluster(segment_bits=segment_bits, version=version and 2)
+    if version:
+        cluster.raise_version(version)
     take_checkpoints_often(cluster)
     load = cluster.start_load(rate=1000)
     wait_until("seat 0 has a checkpoint of the load", lambda: any(stored_heights(cluster, 0)))

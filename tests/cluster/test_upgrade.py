@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from harness import PATIENCE_S, Row, check_records, keelhold, wait_until
-from harness.fixtures import NAMES
+from harness.fixtures import NAMES, SHAPE
 from harness.machines import admin
 
 END = "entries", "journal_root"
@@ -147,7 +147,9 @@ def test_an_upgraded_cluster_is_operated_as_any(network, old_cluster):
     pay_and_audit(old)
     entries = cluster.json("audit")["entries"]
     cluster.down()
-    assert cluster.json("recover")["proved_entries"] == entries
+    found = cluster.json("recover")
+    books = SHAPE.gateways + 1  # the fixture has admitted gateway 16
+    assert (found["proved_entries"], found["entries"]) == (entries, entries + 1 + books)
     cluster.up()
     pay_and_audit(old)
 
