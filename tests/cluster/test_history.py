@@ -15,10 +15,10 @@ SEGMENT_BITS = 6
 SMALL_SEGMENTS = {"segment_bits": SEGMENT_BITS, "history": "200KB"}
 
 
-def assert_statement_reaches_the_first_segment(cluster, rounds=1):
-    """Asks for every account, since chance decides which of them the first segment touches. bench gives each round 30 s."""
-    asked = [Row(0, cluster.shape.spare_gateway(a), "statement", a, 100_000) for a in range(cluster.shape.accounts)]
-    rows = [row for first in range(rounds) for row in cluster.ask(asked[first::rounds])]
+def assert_statement_reaches_the_first_segment(cluster):
+    """Asks for every account, since chance decides which of them the first segment touches."""
+    accounts = range(cluster.shape.accounts)
+    rows = cluster.ask([Row(0, cluster.shape.spare_gateway(a), "statement", a, 100_000) for a in accounts])
     assert min(int(row.value.split(";")[-1]) for row in rows if row.value) < 64
 
 
@@ -140,6 +140,5 @@ def test_a_refill_that_is_cut_short_goes_on_where_it_was(new_cluster):
     assert {file: file.stat().st_ino for file in written} == written
     assert {file.suffix for file in stores.files_in(store)} == {".0"}, "nothing is written twice"
     load.finish()
-    # Together they have half a million entries, which take three cores 15 s.
-    assert_statement_reaches_the_first_segment(cluster, rounds=5)
+    assert_statement_reaches_the_first_segment(cluster)
     cluster.verify()
