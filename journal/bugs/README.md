@@ -646,6 +646,18 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 
 ## Wrong answers and lost data
 - [W2110: A restore gives up every store's checkpoint with the newest segment](w2110-a-lost-last-segment-gives-up-every-checkpoint.md)
+- [W2350: Abandoned restores still spoil every store](w2350-abandoned-restores-still-spoil-the-stores.md)
+- [W2351: A later `--keep-stores` restore forgets a hole](w2351-a-later-restore-forgets-a-hole.md)
+- [W2353: A lost capture cannot be repeated, if its payer's key is revoked again](w2353-a-repeated-revocation-ends-a-captured-hold.md)
+- [W2450: Lists of direct deposits still pay strangers](w2450-lists-of-direct-deposits-still-pay-strangers.md)
+- [W2451: `left_out` follows today's inbox](w2451-left-out-follows-todays-inbox.md)
+- [W2452: A cent under a former key fails every export](w2452-a-cent-under-a-former-key-fails-every-export.md)
+- [W2453: An entry of characters is cut by bytes](w2453-an-entry-of-characters-is-cut-by-bytes.md)
+- [W2454: A stopped run of returns declines the rest](w2454-a-stopped-run-of-returns-declines-the-rest.md)
+- [W2455: A repeat lists earlier returns again](w2455-a-repeat-lists-earlier-returns-again.md)
+
+## Crashes and security holes
+- [C2352: `recover --into` turns fresh hosts off](c2352-recover-into-turns-fresh-hosts-off.md)
 
 ## Rebuilds that stop
 - [R2701: A host that is silent for three seconds costs a vault its fresh host](r2701-a-brief-silence-costs-the-fresh-host.md)

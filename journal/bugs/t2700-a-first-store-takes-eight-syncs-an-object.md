@@ -19,4 +19,6 @@ Most of the rest is ext4 without a journal, which searches past the inodes that 
 
 **Cost.** A power cut during the command can leave the last batch's objects damaged under their names. The repeated command checks whatever it finds, as it always did, and adds a good copy.
 
+**What is left.** On three cores the refill test failed once more, later on: its 200 statements have half a million entries, which take 15 s there, and `bench` waits 30 s. We had it ask in five rounds, and took that back, since a second reader found it less strict. So it can still fail on starved cores.
+
 **Tests.** The first two of `test_starved_commands.py`, and the mutant `first-store-is-never-synced`.
