@@ -11,3 +11,5 @@
 **Cost.** An honest payment is left out if the window closes in those seconds. A window from before a change of key reads the feed back to its listing. A window of version 3 keeps what opens, as it did in 0.4.0, so there a gateway with the key and one without may differ. A lost key still fails a window in which the member was listed anew, or in which a payment that it sealed with that key is returned. A key that is listed a second time counts as never replaced.
 
 **Test.** `test_a_former_key.py`.
+
+**Open.** A window in which the member was listed anew still needs the lost key, so that the window of an ordinary change of key need not read the whole feed back. `test_it_does_not_fail_a_window_in_which_the_member_is_renamed` (*soak*) is expected to fail.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.known_bug import expect, known_bug
 from harness.listings import ROUTING, list_member
 from harness.machines import admin
 from harness.nacha import entries_in
@@ -54,3 +55,21 @@ def test_a_payment_under_it_is_left_out_of_later_windows(new_cluster, version):
     assert (again(2).returncode, again(2).stdout) == (3, with_key)
     list_member(bank, 1, generation=2)
     assert (again(2).returncode, again(2).stdout) == (3, with_key)
+
+
+@pytest.mark.soak
+@known_bug("W2452")
+def test_it_does_not_fail_a_window_in_which_the_member_is_renamed(new_cluster):
+    bank = listed(new_cluster(shape=SHAPE))
+    bank.wait_until_whole()
+    keys = {one["routing"]: one["envelope_key"] for one in bank.json("members", "--gateway", 0)["members"]}
+    list_member(bank, 1, generation=1)
+    (bank.dir / "envelope-keys/1-0").unlink()
+    admin("close-window", "--dir", bank.dir, "--window", 1)
+    key = next(one for one in bank.json("members", "--gateway", 1)["members"] if one["routing"] == ROUTING[1])["envelope_key"]
+    admin("set-member", "--dir", bank.dir, "--institution", 1, "--routing", ROUTING[1], "--name", "Renamed", "--inbox", 1,
+          "--envelope-key", key)
+    pay_a_cent_with_a_junk_envelope(bank, keys[ROUTING[0]], keys[ROUTING[1]])
+    admin("close-window", "--dir", bank.dir, "--window", 2)
+    told = bank.run("export", "--gateway", 1, "--window", 2, "--format", "nacha", check=False)
+    expect(told.returncode == 3, told.stderr)
