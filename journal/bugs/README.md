@@ -61,10 +61,13 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W1584: The Python client swallows a signal handler's `TimeoutError`](w1584-the-python-client-swallows-a-handlers-timeout.md)
 - [W2050: A NACHA return goes to the wrong member after a routing number has changed](w2050-a-return-goes-to-the-wrong-member.md)
 - [W2214: A second list of addresses with one number is silently ignored](w2214-a-second-list-with-one-number.md)
+- [W2350: Abandoned restores still spoil every store](w2350-abandoned-restores-still-spoil-the-stores.md)
+- [W2353: A lost capture cannot be repeated, if its payer's key is revoked again](w2353-a-repeated-revocation-ends-a-captured-hold.md)
 - [W2402: After a restore, a NACHA file pays what was handed on](w2402-a-restored-file-pays-its-rest.md)
 - [W2405: Closing a window bounces the rest of a payroll](w2405-closing-a-window-bounces-a-payroll.md)
 - [W2409: One window has two files under one name](w2409-one-window-has-two-files.md)
 - [W2411: A window's file breaks NACHA's rules, and drops what was sent](w2411-a-windows-file-breaks-nachas-rules.md)
+- [W2452: A cent under a former key fails every export](w2452-a-cent-under-a-former-key-fails-every-export.md)
 - [W2500: The C++ library pays a key from before the upgrade again, if it is a hash](w2500-the-library-pays-an-old-hashed-key-again.md)
 - [W2509: A good envelope is shown as `unreadable`](w2509-a-good-envelope-is-called-unreadable.md)
 - [W2800: A backup lacks up to a day of a quiet ledger](w2800-a-backup-lacks-a-quiet-day.md)
@@ -646,12 +649,9 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 
 ## Wrong answers and lost data
 - [W2110: A restore gives up every store's checkpoint with the newest segment](w2110-a-lost-last-segment-gives-up-every-checkpoint.md)
-- [W2350: Abandoned restores still spoil every store](w2350-abandoned-restores-still-spoil-the-stores.md)
 - [W2351: A later `--keep-stores` restore forgets a hole](w2351-a-later-restore-forgets-a-hole.md)
-- [W2353: A lost capture cannot be repeated, if its payer's key is revoked again](w2353-a-repeated-revocation-ends-a-captured-hold.md)
 - [W2450: Lists of direct deposits still pay strangers](w2450-lists-of-direct-deposits-still-pay-strangers.md)
 - [W2451: `left_out` follows today's inbox](w2451-left-out-follows-todays-inbox.md)
-- [W2452: A cent under a former key fails every export](w2452-a-cent-under-a-former-key-fails-every-export.md)
 - [W2453: An entry of characters is cut by bytes](w2453-an-entry-of-characters-is-cut-by-bytes.md)
 - [W2454: A stopped run of returns declines the rest](w2454-a-stopped-run-of-returns-declines-the-rest.md)
 - [W2455: A repeat lists earlier returns again](w2455-a-repeat-lists-earlier-returns-again.md)
