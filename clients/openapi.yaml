@@ -155,9 +155,9 @@ paths:
       operationId: payNacha
       summary: Pay a NACHA file's credits and returns, once
       description: >
-        The file's origin, date, time and modifier are its key, which never expires. Send it again, at any gateway, until the answer is 200.
+        The file's origin, date, time and modifier are its key, which never expires. Repeat it, at any gateway, after a 503 or no answer.
         A 422 `bad-file` names the line and the field, or says why the file cannot be paid now. A decline is for good.
-        One for the payer's funds, cap, limit or suspension stops the file, with a 503 that says how many entries are still open.
+        One for the payer's funds, cap, limit or suspension stops the file, with a 422 that says how many entries are still open. Send it again once there is room.
       parameters:
         - { name: debit, in: query, description: The paying account. Only a file of returns needs none., schema: { $ref: "#/components/schemas/Number" } }
         - name: rest
@@ -906,7 +906,7 @@ components:
           schema: { type: string, pattern: "^keelhold-receipt-[12]:[0-9a-f]+\\n$" }
     Refused:
       description: >
-        This attempt did nothing, and `detail` says what to change. An earlier attempt may have paid, also one that a proxy made
+        This attempt did nothing, unless it is a NACHA file that has stopped, and `detail` says what to change. An earlier attempt may have paid, also one that a proxy made
         unseen, so keep the key.
       content:
         application/problem+json:

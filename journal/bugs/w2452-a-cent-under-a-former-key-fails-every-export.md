@@ -13,3 +13,5 @@
 **Test.** `test_a_former_key.py`.
 
 **Open.** A window in which the member was listed anew still needs the lost key, so that the window of an ordinary change of key need not read the whole feed back. `test_it_does_not_fail_a_window_in_which_the_member_is_renamed` (*soak*) is expected to fail.
+
+A model that tried this fix listed the replaced key again, and a closed window's file gained the payment that had been left out. Today's key is now a shortcut only if no listing has changed since the window's end, or the member has never had another. Otherwise the export reads the feed back to the member's listing.

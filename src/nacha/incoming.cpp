@@ -97,7 +97,9 @@ class PastListing {
 
   // Whether another key was listed throughout the window. The ledger takes the former one with no end.
   Outcome<bool> had_replaced(const PublicKey& key) {
-    if (key == session_.own().listing.envelope_key) return false;
+    const auto& own = session_.own();
+    const bool was_listed_at_end = own.changed_at < end_.position || own.former_key == key;
+    if (key == own.listing.envelope_key && was_listed_at_end) return false;
     if (is_unchanged()) return true;
     const auto take = [&](SequenceNumber sequence, const Entry& entry) {
       if (const auto* listed = std::get_if<tail::Listed>(&entry.tail))

@@ -55,6 +55,9 @@ def test_a_payment_under_it_is_left_out_of_later_windows(new_cluster, version):
     assert (again(2).returncode, again(2).stdout) == (3, with_key)
     list_member(bank, 1, generation=2)
     assert (again(2).returncode, again(2).stdout) == (3, with_key)
+    admin("set-member", "--dir", bank.dir, "--institution", 1, "--routing", ROUTING[1], "--name", "Credit Union 1", "--inbox", 1,
+          "--envelope-key", keys[ROUTING[1]])
+    assert (again(2).returncode, again(2).stdout) == (3, with_key)
 
 
 @pytest.mark.soak
