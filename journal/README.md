@@ -52,6 +52,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Reviewing until nothing is found](reviewing-until-nothing-is-found.md)
 - [The simulator judges keys, and its callers retry](simulating-keys.md)
 - [The simulator, and what it found](simulator.md)
+- [Testing the first fixes of 0.5.0](testing-the-first-fixes-of-0-5-0.md)
 - [The tests that changed with races, spare seats and payments](tests-changed-with-races-and-spares.md)
 - [What the fixes since 87b95cb8 cost](the-cost-of-the-later-fixes.md)
 - [The first figures without dials, debts and the flood's limits together](the-first-figures-without-dials.md)
