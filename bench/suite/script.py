@@ -15,14 +15,15 @@ DRAIN_S = 2.95
 
 ACTIONS = """\
 kill-leader, pause-leader, cut-off-leader, kill-all, stop-quorum, kill-leader-in-handover,
-stall:SECONDS:WHO, stall-seats:SECONDS:WHO, kill-doors:WHO, rebuild:WHO, attack:KIND:WHO, doors:KIND:WHO, steal:KIND, without:DEFENCE.
+stall:SECONDS:WHO, stall-seats:SECONDS:WHO, kill-doors:WHO, rebuild:WHO, attack:KIND:WHO, doors:KIND:WHO, steal:KIND, without:DEFENCE,
+switch-attack:KIND:WHO, which ends the earlier attacks.
 `stall` stops replicas and their wardens, and `stall-seats` all processes. `doors` is an attack that takes only doors.
 WHO is `leader`, `follower` or seats joined by `+`. An attack on `leader` or `follower` takes f seats.
 `steal` takes the keys of 150 more gateways, all of one institution."""
 
 
 def needs_drill(action):
-    return action.startswith(("attack:", "doors:", "steal:", "without:", "cut-off-leader"))
+    return action.startswith(("attack:", "switch-attack:", "doors:", "steal:", "without:", "cut-off-leader"))
 
 
 class Script:
@@ -31,6 +32,7 @@ class Script:
         self.hostile_seats = []
         self.events = []  # [seconds into the load, what happened]
         self._commands = []
+        self._acts = 0  # of the attacks that have ended
         self._began = None
 
     def play(self, steps, bench, timeline):
@@ -62,7 +64,8 @@ class Script:
         said = [command.communicate()[0] for command in self._commands]
         self._commands.clear()
         assert not ended_early, f"an attack ended early: {ended_early} {said}"
-        return sum(json.loads(one).get("acts", 0) for one in said)
+        self._acts += sum(json.loads(one).get("acts", 0) for one in said)
+        return self._acts
 
     def _note(self, what):
         self.events.append([round(time.monotonic() - self._began, 2) if self._began else 0, what])
@@ -82,6 +85,10 @@ class Script:
             self.hostile_seats.append(seat)
             self._keep_running("--seat", seat, "--persist", *flags, kind)
         self._note("attack")
+
+    def _do_switch_attack(self, kind, who):
+        self.stop()
+        self._do_attack(kind, who)
 
     def _do_doors(self, kind, who):
         self._do_attack(kind, who, "--only-doors")
