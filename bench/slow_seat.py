@@ -24,11 +24,11 @@ from pathlib import Path
 from typing import Any
 
 from across_sites import OVERTIME_S, SETTLE_S, STEP_S, print_stages, raise_ledger_version
-from suite.half_speed import at_half_speed
 from suite.layout import FreshCluster, Layout, laid_out
 from suite.meter import Meter
 from suite.script import ACTIONS, Script
 from suite.seat_logs import PHASES, SeatLogs
+from suite.slowness import slowed
 from trial import check
 
 from harness import KEELHOLD, Cluster, Process, Shape, wait_until  # type: ignore[import]
@@ -50,6 +50,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--layout", type=Layout.parse, metavar="SEATS:MS,...", help="in place of --seats, as for across_sites.py")
     parser.add_argument("--hostile", metavar="N,N", help="by default f seats: 1, which leads at first, then 3 and so on")
     parser.add_argument("--slow", default="2", metavar="N,N", help="the slow seats, or `none` (default: %(default)s)")
+    parser.add_argument("--speed", type=float, default=0.5, metavar="SHARE",
+                        help="of the slow seats. A lower one stands in for a rate that this machine cannot offer (default: %(default)s)")
     parser.add_argument("--attacks", default="silent@0", metavar="KIND@SECOND,...",
                         help="each lasts until the next, or `none`. Under `slow-door` the hostile seats vote (default: %(default)s)")
     parser.add_argument("--at", action="append", default=[], nargs=2, metavar=("SECONDS", "ACTION"), help="such as: --at 20 rebuild:2")
@@ -79,6 +81,8 @@ def parse_options() -> argparse.Namespace:
         parser.error("--hostile, --slow, --attacks or --at is malformed: see --help")
     if not all(0 <= seat < options.seats for seat in options.hostile + options.slow):
         parser.error(f"the seats are 0 to {options.seats - 1}")
+    if not 0.05 <= options.speed <= 0.95:
+        parser.error("--speed must be from 0.05 to 0.95")
     if not (options.build / "bin/keelhold").exists():
         parser.error(f"{options.build} has no bin/keelhold")
     return options
@@ -119,7 +123,7 @@ def offer_load(cluster: Cluster, options: argparse.Namespace) -> tuple[dict[str,
                *(f"--{name}={getattr(options, name)}" for name in ("rate", "seconds", "traffic"))]
     agents = {seat["seat"]: [Process.of(host["agent_pid"]) for host in seat["hosts"]] for seat in seats}
     script: Any = Script(cluster, options.gateways)  # type: ignore[no-untyped-call]
-    with (at_half_speed([agent for seat in options.slow for agent in agents[seat]]), log.open("w") as errors,
+    with (slowed([agent for seat in options.slow for agent in agents[seat]], options.speed), log.open("w") as errors,
           subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors) as bench, ThreadPoolExecutor(1) as pool):
         try:
             began = pool.submit(report_as_it_goes, cluster, script, [Process.of(bench.pid), *sum(agents.values(), [])], options.seconds)

@@ -1,4 +1,4 @@
-"""Runs a seat's replicas at half speed, as a host does that withholds half of their cores."""
+"""Runs a seat's replicas slowly, as a host does that withholds a share of their cores."""
 
 import multiprocessing
 import os
@@ -10,7 +10,7 @@ from multiprocessing.synchronize import Event
 
 from harness import Process  # type: ignore[import]
 
-STOP_S = 0.004
+CYCLE_S = 0.008
 CYCLES_PER_SEARCH = 32
 
 
@@ -20,7 +20,7 @@ def _signal_all(descriptors: list[int], number: int) -> None:
             signal.pidfd_send_signal(descriptor, number)
 
 
-def _stop_and_resume(agents: list[Process], ending: Event, parent: int) -> None:
+def _stop_and_resume(agents: list[Process], speed: float, ending: Event, parent: int) -> None:
     # Or a busy machine would lengthen the stops.
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     signal.signal(signal.SIGINT, signal.SIG_IGN)
@@ -31,20 +31,20 @@ def _stop_and_resume(agents: list[Process], ending: Event, parent: int) -> None:
                 with suppress(ProcessLookupError):
                     replicas.append(os.pidfd_open(process.pid))
         for _ in range(CYCLES_PER_SEARCH):
-            for number in signal.SIGSTOP, signal.SIGCONT:
-                time.sleep(STOP_S - time.monotonic() % STOP_S)
+            for number, into_cycle_s in (signal.SIGSTOP, 0), (signal.SIGCONT, (1 - speed) * CYCLE_S):
+                time.sleep((into_cycle_s - time.monotonic()) % CYCLE_S)
                 _signal_all(replicas, number)
         for descriptor in replicas:
             os.close(descriptor)
 
 
 @contextmanager
-def at_half_speed(agents: list[Process]) -> Iterator[None]:
-    """Every replica that these agents run, now or later, is stopped for 4 ms in 8."""
+def slowed(agents: list[Process], speed: float) -> Iterator[None]:
+    """Every replica that these agents run, now or later, runs for only this share of each 8 ms."""
     context = multiprocessing.get_context("fork")
     ending = context.Event()
     # A thread would wait for the interpreter's lock.
-    stopper = context.Process(target=_stop_and_resume, args=(agents, ending, os.getpid()))
+    stopper = context.Process(target=_stop_and_resume, args=(agents, speed, ending, os.getpid()))
     stopper.start()
     try:
         yield
