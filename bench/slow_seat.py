@@ -56,6 +56,7 @@ def parse_options() -> argparse.Namespace:
                         help="each lasts until the next, or `none`. Under `slow-door` the hostile seats vote (default: %(default)s)")
     parser.add_argument("--at", action="append", default=[], nargs=2, metavar=("SECONDS", "ACTION"), help="such as: --at 20 rebuild:2")
     parser.add_argument("--rate", type=int, default=20_000, help="8 cores carry the default on four seats")
+    parser.add_argument("--batch", type=int, default=1, help="transfers in a call. With more, few cores can load the executors fully")
     parser.add_argument("--seconds", type=int, default=300)
     parser.add_argument("--accounts", type=int, default=100_000_000)
     parser.add_argument("--gateways", type=int, default=6000)
@@ -120,7 +121,7 @@ def offer_load(cluster: Cluster, options: argparse.Namespace) -> tuple[dict[str,
     timeline, log, seats = cluster.home / "timeline", cluster.home / "bench.log", cluster.seats()
     command = [KEELHOLD, "bench", "--dir", cluster.dir, "--json", "--timeline", timeline,
                *([] if options.unchecked else ["--record", cluster.home / "record"]),
-               *(f"--{name}={getattr(options, name)}" for name in ("rate", "seconds", "traffic"))]
+               *(f"--{name}={getattr(options, name)}" for name in ("rate", "batch", "seconds", "traffic"))]
     agents = {seat["seat"]: [Process.of(host["agent_pid"]) for host in seat["hosts"]] for seat in seats}
     script: Any = Script(cluster, options.gateways)  # type: ignore[no-untyped-call]
     with (slowed([agent for seat in options.slow for agent in agents[seat]], options.speed), log.open("w") as errors,
