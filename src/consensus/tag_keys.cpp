@@ -1,9 +1,14 @@
 #include "consensus/tag_keys.hpp"
 
+#include <algorithm>
+#include <utility>
+
 namespace keelhold {
 namespace {
 
-constexpr std::size_t gateways_per_sweep = 64;
+constexpr u64 gateways_per_job = 64;
+// A key takes 100 µs, and four threads derive them. So this allows for a tenth of their time.
+constexpr Duration max_wait_per_gateway = 250us;
 
 }  // namespace
 
@@ -28,37 +33,47 @@ std::span<const GatewayId> TagKeys::gateways_with(const PublicKey& key) const {
 }
 
 void TagKeys::sweep(u64 gateways, const KeyOf& key_of) {
-  if (deriving_) return;
+  if (jobs_ > 0) return;
   if (by_gateway_.size() < gateways) by_gateway_.resize(gateways);
-  if (next_ >= gateways) {
-    next_ = 0;
-    warm_ = true;
+  if (whole_sweeps_left_ > 0) {
+    --whole_sweeps_left_;
+    expected_by_ = std::min(expected_by_, runtime_.now() + max_wait_per_gateway * static_cast<Duration::rep>(gateways));
+    for (u64 first = 0; first < gateways; first += gateways_per_job) derive_from(first, gateways, key_of);
+    warm_ = whole_sweeps_left_ == 0 && jobs_ == 0;
+    return;
   }
-  using Fresh = std::vector<std::pair<GatewayId, Shared>>;
+  warm_ = true;
+  if (next_ >= gateways) next_ = 0;
+  derive_from(std::exchange(next_, std::min(next_ + gateways_per_job, gateways)), gateways, key_of);
+}
+
+void TagKeys::derive_from(u64 first, u64 gateways, const KeyOf& key_of) {
   Fresh fresh;
-  for (std::size_t count = 0; count < gateways_per_sweep && next_ < gateways; ++count, ++next_) {
-    const auto key = key_of(next_);
-    if (key && *key != by_gateway_[next_].gateway) fresh.emplace_back(next_, Shared{*key});
+  for (auto gateway = static_cast<GatewayId>(first); gateway < std::min(first + gateways_per_job, gateways); ++gateway) {
+    const auto key = key_of(gateway);
+    if (key && *key != by_gateway_[gateway].gateway) fresh.emplace_back(gateway, Shared{*key});
   }
   if (fresh.empty()) return;
-  deriving_ = true;
+  ++jobs_;
   runtime_.run(
       Queue::bulk_read,
       [&cluster = cluster_, &own = identity_.key, fresh = std::move(fresh)]() mutable {
         for (auto& [gateway, shared] : fresh) shared.key = derive_tag_key(cluster, own, shared.gateway);
         return std::move(fresh);
       },
-      [this](const Fresh& derived) {
-        deriving_ = false;
-        for (const auto& [gateway, shared] : derived) {
-          if (const auto old = by_key_.find(by_gateway_[gateway].gateway); old != by_key_.end()) {
-            std::erase(old->second, gateway);
-            if (old->second.empty()) by_key_.erase(old);
-          }
-          by_key_[shared.gateway].push_back(gateway);
-          by_gateway_[gateway] = shared;
-        }
-      });
+      [this](const Fresh& derived) { take(derived); });
+}
+
+void TagKeys::take(const Fresh& derived) {
+  --jobs_;
+  for (const auto& [gateway, shared] : derived) {
+    if (const auto old = by_key_.find(by_gateway_[gateway].gateway); old != by_key_.end()) {
+      std::erase(old->second, gateway);
+      if (old->second.empty()) by_key_.erase(old);
+    }
+    by_key_[shared.gateway].push_back(gateway);
+    by_gateway_[gateway] = shared;
+  }
 }
 
 }  // namespace keelhold

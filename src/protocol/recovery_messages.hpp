@@ -85,12 +85,14 @@ struct FetchManifest {
 struct FetchPiece {
   CheckpointName checkpoint;
   u32 index = 0;
+  Since<6, bool> takes_thinned;
 };
 
 struct Piece {
   CheckpointName checkpoint;
   u32 index = 0;
   Bytes bytes;
+  Since<6, bool> is_thinned;  // see sync/thinning.hpp
 };
 
 // From a replica that cannot tell whether its seat was restored, to the other members of an open epoch.

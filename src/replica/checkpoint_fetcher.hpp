@@ -29,7 +29,9 @@ class CheckpointFetcher {
   void vouch_for(const CheckpointName& name) { once_held_ = name; }
 
   // When a piece last came, was owed, or was being written.
-  Time worked_at() const { return (writing_ && !is_retrying()) || installing_ ? process_.now() : worked_at_; }
+  Time worked_at() const {
+    return (is_writing() && !is_retrying()) || installing_ ? process_.now() : worked_at_;
+  }
   // From choosing a checkpoint until it is installed or given up.
   bool is_busy() const { return transfer_.has_value(); }
   u32 pieces_fetched() const { return transfer_ ? transfer_->pieces_fetched() : 0; }
@@ -50,6 +52,7 @@ class CheckpointFetcher {
   };
 
   bool is_fetching() const { return transfer_ && !installing_; }
+  bool is_writing() const { return partial_ && !partial_->file->is_idle(); }
   // Taking damaged checkpoints in turn is no progress.
   bool is_retrying() const { return transfer_ && damaged_.contains(transfer_->target()); }
   bool is_offered_above(Height height) const;
@@ -73,7 +76,6 @@ class CheckpointFetcher {
   std::optional<StateTransfer> transfer_;
   bool reading_own_pieces_ = false;
   std::optional<PartialFile> partial_;
-  bool writing_ = false;
   bool installing_ = false;  // the transfer's pages have been taken
 };
 

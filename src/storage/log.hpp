@@ -9,6 +9,8 @@
 
 namespace keelhold {
 
+struct LogScan;
+
 struct ExecutedBlock {
   Block block;
   std::vector<SharedBatch> batches;
@@ -55,6 +57,8 @@ class Log {
 
   Log(Runtime& runtime, Files& files) : runtime_(runtime), files_(files) {}
 
+  // Lets other threads begin what read() would do. They only read.
+  void begin_reading();
   // Once, at start-up. Finds the blocks in all files, and fails if the newest is missing, damaged or
   // unreadable, or if any is from another release. What it finds is durable by the time it returns.
   Expected<Votes> read();
@@ -115,7 +119,9 @@ class Log {
     u64 last_vote_end = 0;
   };
 
-  Expected<> read_file(const std::shared_ptr<Handle>& handle, Votes* votes, GoodFrame& last);
+  struct Reading;
+
+  Expected<> take_file(const std::shared_ptr<Handle>& handle, LogScan& scan, Votes* votes);
   void remember(StoredBlock stored);
   void add(const OrderingRecord& record);
   Extent take_extent_of(const SharedBatch& batch);
@@ -127,6 +133,7 @@ class Log {
 
   Runtime& runtime_;
   Files& files_;
+  std::shared_ptr<Reading> reading_;
   BadFiles bad_files_{runtime_, files_};
   ResumePoint resume_point_{files_};
   std::deque<std::shared_ptr<Handle>> handles_;

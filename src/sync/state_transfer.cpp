@@ -1,18 +1,33 @@
 #include "sync/state_transfer.hpp"
 
+#include "sync/thinning.hpp"
+
 namespace keelhold {
 namespace {
 
-constexpr std::size_t requests_per_source = 4;
-static_assert(4 * requests_per_source * piece_bytes <= limits::peer_queue_bytes);
+// More are out to a source while it answers promptly, enough for 100 MB a second at a round trip of 30 ms. A
+// slow one would only keep them waiting, until they were taken for lost.
+constexpr std::size_t min_requests_per_source = 4;
+constexpr std::size_t max_extra_requests = 12;
+static_assert(2 * (min_requests_per_source + max_extra_requests) * piece_bytes <= limits::peer_queue_bytes);
+// Nothing is asked for while so many replies wait for a processor.
+constexpr std::size_t max_checks_running = 128;
 constexpr Duration least_patience = 50ms;
 // An honest source with a damaged disk also sends bad pieces, and may be the only one with the others.
 constexpr Duration rest_after_bad_piece = 500ms;
 constexpr int patiences_until_lost = 10;
 // Turning to a newer checkpoint throws away nearly all that has come. This is less than fetching it took.
 constexpr Duration wait_per_fetched_piece = 1ms;
-// Pieces are written in order. So an overdue one is asked for again after this many others, and not last.
-constexpr u64 requests_until_repeated = 128;
+// Pieces are written in order. So one that has not come is asked for again after this many others, and not last.
+// That is more than are out to all sources at once.
+constexpr u64 requests_until_repeated = 256;
+
+Expected<Snapshot> pages_in(const Piece& piece, const Digest& digest) {
+  if (!piece.is_thinned.value) return open_piece(piece.bytes, digest);
+  const std::optional<Bytes> plain = unthin(piece.bytes, largest_piece_bytes);
+  if (!plain) return failure("a thinned piece is malformed");
+  return open_piece(*plain, digest);
+}
 
 }  // namespace
 
@@ -26,6 +41,7 @@ void StateTransfer::aim_at(const CheckpointName& target) {
   met_damage_ = false;
   manifest_asked_at_ = {};
   sources_.clear();
+  checks_running_ = std::make_shared<std::size_t>();
   progress_at_ = process_.now();
 }
 
@@ -44,16 +60,37 @@ void StateTransfer::on_manifest(const Manifest& manifest) {
   }
 }
 
-void StateTransfer::on_piece(PeerId from, const Piece& piece) {
-  const auto source = sources_.find(from);
-  if (piece.checkpoint != target_ || source == sources_.end()) return;
-  if (source->second.asked.erase(piece.index) == 0) return;
-  Wanted& wanted = pieces_[piece.index];
+void StateTransfer::on_piece(PeerId from, Piece piece) {
+  const auto found = sources_.find(from);
+  if (piece.checkpoint != target_ || found == sources_.end()) return;
+  Source& source = found->second;
+  const u32 index = piece.index;
+  const auto asked = source.asked.find(index);
+  if (asked == source.asked.end() || asked->second == never) return;
+  if (process_.now() <= std::exchange(asked->second, never) + patience()) {
+    source.extra_requests = std::min(source.extra_requests + 1, max_extra_requests);
+  } else {
+    source.extra_requests /= 2;
+  }
+  if (pieces_[index].pages) return static_cast<void>(source.asked.erase(asked));
+  ++*checks_running_;
+  process_.runtime.run(
+      Queue::compute, [piece = std::move(piece), digest = pieces_[index].digest] { return pages_in(piece, digest); },
+      [this, from, index, checks = std::weak_ptr(checks_running_)](Expected<Snapshot> pages) {
+        if (!checks.expired()) on_checked(from, index, std::move(pages));
+      });
+}
+
+void StateTransfer::on_checked(PeerId from, u32 index, Expected<Snapshot> pages) {
+  --*checks_running_;
+  Source& source = sources_[from];  // poll() drops it again if its link has gone
+  source.asked.erase(index);
+  Wanted& wanted = pieces_[index];
   if (wanted.pages) return;
-  auto pages = open_piece(piece.bytes, wanted.digest);
   if (!pages) {
     process_.runtime.warn("a source sent a false piece of checkpoint {}", target_.height);
-    source->second.rests_until = process_.now() + rest_after_bad_piece;
+    source.rests_until = process_.now() + rest_after_bad_piece;
+    source.extra_requests = 0;
     wanted.turn = 0;
     wanted.overdue_at = {};
     met_damage_ = true;
@@ -62,6 +99,7 @@ void StateTransfer::on_piece(PeerId from, const Piece& piece) {
   wanted.pages = std::move(*pages);
   ++fetched_;
   progress_at_ = process_.now();
+  on_fetched_();
 }
 
 void StateTransfer::on_own_pieces(const Manifest& manifest, std::vector<std::optional<Snapshot>> pieces) {
@@ -109,21 +147,22 @@ Time StateTransfer::poll() {
 void StateTransfer::ask(PeerId id, Source& source) {
   const Time now = process_.now();
   std::erase_if(source.asked,
-                [&](const auto& ask) { return ask.second + patiences_until_lost * patience() < now; });
-  while (source.asked.size() < requests_per_source && source.rests_until <= now) {
+                [&](const auto& ask) { return ask.second < now - patiences_until_lost * patience(); });
+  if (now < source.rests_until || *checks_running_ >= max_checks_running) return;
+  while (source.asked.size() < min_requests_per_source + source.extra_requests) {
     std::optional<u32> best;
     for (u32 index = 0; index < pieces_.size(); ++index) {
       const Wanted& piece = pieces_[index];
-      const bool is_awaited = piece.overdue_at != never && now < piece.overdue_at;
-      if (piece.pages || is_awaited || source.asked.contains(index)) continue;
-      if (!best || piece.turn < pieces_[*best].turn) best = index;
+      const bool is_awaited = piece.overdue_at != never && now < piece.overdue_at && requests_ < piece.turn;
+      if (piece.pages || is_awaited || (best && piece.turn >= pieces_[*best].turn)) continue;
+      if (!source.asked.contains(index)) best = index;
     }
     if (!best) return;
     Wanted& piece = pieces_[*best];
     piece.turn = ++requests_ + requests_until_repeated;
     source.asked[*best] = now;
     piece.overdue_at = std::min(piece.overdue_at, now + patience());
-    peers_.send(id, FetchPiece{target_, *best});
+    peers_.send(id, FetchPiece{.checkpoint = target_, .index = *best, .takes_thinned = {true}});
   }
 }
 

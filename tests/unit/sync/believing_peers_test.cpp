@@ -152,6 +152,7 @@ struct StateTransfers : Laggards {
     transfer.on_manifest(manifest);
     settle(1s);
     transfer.on_piece(source, {transfer.target(), 0, encode(pages)});
+    settle();
     return transfer.is_complete();
   }
 
