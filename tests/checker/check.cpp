@@ -12,6 +12,8 @@
 namespace checker {
 namespace {
 
+constexpr size_t lookahead = 8;
+
 std::string describe(const Entry& entry) {
   const auto& [gateway, id, debit, credit, amount] = entry.transfer;
   return fmt::format("{},{},{},{},{},{},{}", entry.position, gateway, id, debit, credit, amount,
@@ -24,10 +26,10 @@ class Check {
 
   Totals run() {
     JournalReader journal(options_.journal);
-    auto entry = options_.longest_statement ? replay_history(journal) : journal.next();
+    const Entry* entry = options_.longest_statement ? replay_history(journal) : journal.next();
     for (const auto& path : options_.records) read_record(path);
     answers_.finish_adding();
-    for (; entry; entry = journal.next()) {
+    for (; entry != nullptr; entry = next_entry(journal)) {
       meet_answers_before({entry->position, true});
       replay(*entry);
       // A record has only transfers. One that claims another entry's place is found lost at the next turn.
@@ -58,21 +60,30 @@ class Check {
     fail("lost transfer", row, fmt::format("the journal has no entry at {}", row.position));
   }
 
+  const Entry* next_entry(JournalReader& journal) const {
+    if (const Entry* later = journal.peek(lookahead)) {
+      model_->prefetch(later->transfer.debit);
+      model_->prefetch(later->transfer.credit);
+    }
+    return journal.next();
+  }
+
   // Returns the first entry that a record may speak of.
-  std::optional<Entry> replay_history(JournalReader& journal) {
+  const Entry* replay_history(JournalReader& journal) {
     for (const auto& path : options_.records) {
-      LineReader reader(path);
+      BlockReader reader(path);
       take_header(reader);
     }
     for (uint64_t account = 0; account < shape_.accounts; ++account) {
       model_->remember_newest(account, *options_.longest_statement + 1);
     }
-    auto entry = journal.next();
-    for (; entry && entry->position < recorded_from_; entry = journal.next()) replay(*entry);
+    const Entry* entry = journal.next();
+    for (; entry != nullptr && entry->position < recorded_from_; entry = next_entry(journal)) replay(*entry);
     return entry;
   }
 
-  RecordHeader take_header(LineReader& reader) {
+  RecordHeader take_header(BlockReader& record) {
+    LineReader reader = record.take_first_line();
     auto header = read_header(reader);
     if (!model_) model_.emplace(shape_ = header.shape);
     // A run may use only some of the gateways.
@@ -85,10 +96,11 @@ class Check {
   }
 
   void read_record(const std::string& path) {
-    LineReader reader(path);
+    BlockReader reader(path);
     const auto header = take_header(reader);
     records_.push_back({header.first_position});
-    while (auto row = read_row(reader)) {
+    ParsedLines<Row> rows(reader, read_rows);
+    while (Row* row = rows.next()) {
       row->record = static_cast<uint16_t>(records_.size() - 1);
       take(*row);
     }

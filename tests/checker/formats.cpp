@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <utility>
 
 namespace checker {
 namespace {
+
+constexpr size_t block_bytes = size_t{512} << 10;
 
 constexpr std::array<std::string_view, 4> op_names{"transfer", "resend", "balance", "statement"};
 constexpr std::array<std::string_view, 18> outcome_names{"ok",
@@ -47,6 +50,16 @@ void read_value(LineReader& record, Row& row) {
   if (!record.at_end_of_line()) record.fail("a value where none belongs");
 }
 
+// 0 if no line ends there. A quote that is never closed is for the rows' reader to find.
+size_t end_of_rows(std::string_view text) {
+  auto quotes = std::ranges::count(text, '"');
+  for (size_t end = text.size(); end > 0; --end) {
+    if (text[end - 1] == '\n' && quotes % 2 == 0) return end;
+    if (text[end - 1] == '"') --quotes;
+  }
+  return text.rfind('\n') + 1;
+}
+
 }  // namespace
 
 std::string_view name(Outcome outcome) {
@@ -62,18 +75,56 @@ void ListDigest::append(uint64_t position) {
   ++length;
 }
 
-LineReader::LineReader(std::string path) : path_(std::move(path)), file_(path_) {
+BlockReader::BlockReader(std::string path) : path_(std::move(path)), file_(path_) {
   if (!file_) throw BadInput(fmt::format("cannot open {}", path_));
 }
 
-bool LineReader::next_line() {
-  if (!std::getline(file_, line_)) {
-    if (file_.bad()) fail("cannot read on");
-    return false;
+std::string_view BlockReader::first_line() {
+  if (std::string line; unread_.empty() && std::getline(file_, line)) {
+    unread_.assign(line.begin(), line.end());
+    if (!file_.eof()) unread_.push_back('\n');
   }
+  if (file_.bad()) throw BadInput(fmt::format("cannot read {}", path_));
+  return {unread_.data(), unread_.size()};
+}
+
+LineReader BlockReader::take_first_line() {
+  return take(first_line().size());
+}
+
+LineReader BlockReader::next_block() {
+  while (true) {
+    const size_t held = unread_.size();
+    unread_.resize(held + block_bytes);
+    file_.read(&unread_[held], block_bytes);
+    if (file_.bad()) throw BadInput(fmt::format("{}:{}: cannot read on", path_, lines_taken_));
+    unread_.resize(held + static_cast<size_t>(file_.gcount()));
+    if (file_.eof()) return take(unread_.size());
+    if (const size_t end = end_of_rows({unread_.data(), unread_.size()}); end > 0) return take(end);
+  }
+}
+
+LineReader BlockReader::take(size_t bytes) {
+  auto text = std::exchange(unread_, std::vector(unread_.begin() + static_cast<ptrdiff_t>(bytes), unread_.end()));
+  text.resize(bytes);
+  LineReader block(path_, std::move(text), lines_taken_);
+  lines_taken_ += block.lines();
+  return block;
+}
+
+LineReader::LineReader(std::string_view path, std::vector<char> text, uint64_t lines_before)
+    : path_(path),
+      text_(std::move(text)),
+      lines_(std::ranges::count(text_, '\n') + (text_.empty() || text_.back() == '\n' ? 0 : 1)),
+      line_number_(lines_before) {}
+
+bool LineReader::next_line() {
+  if (next_line_at_ == text_.size()) return false;
   ++line_number_;
-  if (file_.eof()) fail("the last line is cut short");
-  rest_ = line_;
+  const std::string_view unread(&text_[next_line_at_], text_.size() - next_line_at_);
+  rest_ = unread.substr(0, unread.find('\n'));
+  if (rest_.size() == unread.size()) fail("the last line is cut short");
+  next_line_at_ += rest_.size() + 1;
   return true;
 }
 
@@ -125,8 +176,9 @@ RecordHeader read_header(LineReader& record) {
   return header;
 }
 
-std::optional<Row> read_row(LineReader& record) {
-  if (!record.next_line()) return std::nullopt;
+namespace {
+
+Row read_row(LineReader& record) {
   Row row{};
   row.line = static_cast<uint32_t>(record.line_number());
   const auto due_us = record.number();
@@ -152,6 +204,12 @@ std::optional<Row> read_row(LineReader& record) {
   if (due_us > row.sent_us || row.sent_us > row.done_us) record.fail("due, sent and done are out of order");
   if (row.is_read() && id != 0) record.fail("a read with an id");
   return row;
+}
+
+}  // namespace
+
+void read_rows(LineReader& record, std::vector<Row>& rows) {
+  while (record.next_line()) rows.push_back(read_row(record));
 }
 
 }  // namespace checker

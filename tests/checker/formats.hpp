@@ -9,6 +9,7 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace checker {
 
@@ -77,9 +78,12 @@ struct Row {
   Transfer transfer() const { return {gateway, write.id, a, b, write.amount}; }
 };
 
+// Some consecutive lines of a file.
 class LineReader {
  public:
-  explicit LineReader(std::string path);
+  LineReader(std::string_view path, std::vector<char> text, uint64_t lines_before);
+  // One that is cut short counts too.
+  uint64_t lines() const { return lines_; }
   bool next_line();
   // The text up to the next separator, or to the end of the line if there is none.
   std::string_view field(char separator = ',');
@@ -96,11 +100,32 @@ class LineReader {
   [[noreturn]] void fail(std::string_view why) const;
 
  private:
+  std::string_view path_;
+  std::vector<char> text_;
+  uint64_t lines_;
+  size_t next_line_at_ = 0;
+  std::string_view rest_;
+  uint64_t line_number_;
+};
+
+// Cuts a file or a pipe into blocks of whole rows. A row goes on over the next line while a quote is open.
+class BlockReader {
+ public:
+  explicit BlockReader(std::string path);
+
+  // It stays unread. With its line break, if it has one.
+  std::string_view first_line();
+  LineReader take_first_line();
+  // It has no line once the file has ended, and must not outlive this.
+  LineReader next_block();
+
+ private:
+  LineReader take(size_t bytes);
+
   std::string path_;
   std::ifstream file_;
-  std::string line_;
-  std::string_view rest_;
-  uint64_t line_number_ = 0;
+  std::vector<char> unread_;
+  uint64_t lines_taken_ = 0;
 };
 
 struct RecordHeader {
@@ -109,6 +134,6 @@ struct RecordHeader {
 };
 
 RecordHeader read_header(LineReader& record);
-std::optional<Row> read_row(LineReader& record);
+void read_rows(LineReader& record, std::vector<Row>& rows);
 
 }  // namespace checker

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <iterator>
 #include <map>
-#include <unordered_map>
 
 namespace checker {
 
@@ -12,7 +12,13 @@ class IdSet {
  public:
   // False if it was there already.
   bool insert(uint64_t gateway, uint64_t id) {
-    auto& runs = runs_[gateway];
+    auto& [lowest_absent, runs] = ids_[gateway];
+    if (id == lowest_absent) {
+      ++lowest_absent;
+      if (const auto joined = runs.extract(lowest_absent)) lowest_absent = joined.mapped() + 1;
+      return true;
+    }
+    if (id != 0 && id < lowest_absent) return false;
     const auto after = runs.upper_bound(id);
     const auto before = after == runs.begin() ? runs.end() : std::prev(after);
     if (before != runs.end() && before->second >= id) return false;
@@ -30,8 +36,12 @@ class IdSet {
   }
 
  private:
-  using LastByFirst = std::map<uint64_t, uint64_t>;
-  std::unordered_map<uint64_t, LastByFirst> runs_;
+  struct Ids {
+    uint64_t lowest_absent = 1;  // of those from 1 on
+    std::map<uint64_t, uint64_t> runs;  // of the others: the last by the first
+  };
+
+  boost::unordered_flat_map<uint64_t, Ids> ids_;
 };
 
 }  // namespace checker

@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::string_view header =
     "position,time,window,sequence,type,outcome,member,gateway,id,debit,credit,amount,debit_member,"
-    "credit_member,net,related,details,reference,end_to_end_id,remittance";
+    "credit_member,net,related,details,reference,end_to_end_id,remittance\n";
 constexpr std::array<std::string_view, 26> type_names{
     "transfer",  "hold",          "capture",        "void",     "expiry",     "return",
     "opening",   "account_state", "cancellation",   "void_ids", "funding",    "defunding",
@@ -18,26 +18,40 @@ constexpr std::array<std::string_view, 26> type_names{
     "listing",   "delegation"};
 constexpr std::array<std::string_view, 4> state_names{"active", "debits_blocked", "frozen", "closed"};
 
-}  // namespace
-
-std::optional<Entry> JournalReader::next() {
-  if (!lines_.next_line()) return std::nullopt;
-  if (lines_.line_number() == 1 && lines_.rest() == header) {
-    is_detailed_ = true;
-    if (!lines_.next_line()) return std::nullopt;
+void read_transfers(LineReader& lines, std::vector<Entry>& entries) {
+  while (lines.next_line()) {
+    Entry entry{lines.number(),
+                {lines.number(), lines.number(), lines.number(), lines.number(), lines.number()},
+                lines.outcome()};
+    if (!lines.at_end_of_line()) lines.fail("too many fields");
+    entries.push_back(std::move(entry));
   }
-  if (is_detailed_) return read_detailed();
-  Entry entry{lines_.number(),
-              {lines_.number(), lines_.number(), lines_.number(), lines_.number(), lines_.number()},
-              lines_.outcome()};
-  if (!lines_.at_end_of_line()) lines_.fail("too many fields");
-  return entry;
 }
 
-Entry JournalReader::read_detailed() {
+class DetailedReader {
+ public:
+  static void read_all(LineReader& lines, std::vector<Entry>& entries) {
+    for (DetailedReader reader(lines); lines.next_line();) entries.push_back(reader.read_entry());
+  }
+
+ private:
+  explicit DetailedReader(LineReader& lines) : lines_(lines) {}
+
+  Entry read_entry();
+  int64_t read_time();
+  std::optional<uint64_t> read_cell();
+  Wide read_value(char separator);
+  void skip_texts();
+
+  LineReader& lines_;
+  std::string_view last_time_cell_;  // with its comma
+  int64_t last_time_ = 0;
+};
+
+Entry DetailedReader::read_entry() {
   const auto number = [this] { return read_cell().value_or(0); };
   Entry entry{lines_.number()};
-  entry.time = static_cast<int64_t>(read_value(','));
+  entry.time = read_time();
   entry.window = number();
   lines_.field();  // sequence
   entry.type = static_cast<Type>(lines_.word(type_names));
@@ -64,12 +78,21 @@ Entry JournalReader::read_detailed() {
   return entry;
 }
 
-std::optional<uint64_t> JournalReader::read_cell() {
+// A block's entries share their time.
+int64_t DetailedReader::read_time() {
+  if (last_time_cell_.ends_with(',') && lines_.skip(last_time_cell_)) return last_time_;
+  const std::string_view before = lines_.rest();
+  last_time_ = static_cast<int64_t>(read_value(','));
+  last_time_cell_ = before.substr(0, before.size() - lines_.rest().size());
+  return last_time_;
+}
+
+std::optional<uint64_t> DetailedReader::read_cell() {
   if (lines_.skip(",")) return std::nullopt;
   return lines_.number();
 }
 
-Wide JournalReader::read_value(char separator) {
+Wide DetailedReader::read_value(char separator) {
   if (lines_.rest().substr(0, lines_.rest().find(separator)).ends_with('Z')) {
     const auto part = [this](char end) { return static_cast<int>(lines_.number(end)); };
     std::tm date{};
@@ -97,11 +120,22 @@ Wide JournalReader::read_value(char separator) {
 }
 
 // A row goes on over the next line while a quote is open.
-void JournalReader::skip_texts() {
+void DetailedReader::skip_texts() {
   for (auto quotes = std::ranges::count(lines_.rest(), '"'); quotes % 2 == 1;
        quotes += std::ranges::count(lines_.rest(), '"')) {
     if (!lines_.next_line()) lines_.fail("the last text is cut short");
   }
+}
+
+}  // namespace
+
+const Entry* JournalReader::next() {
+  if (!entries_) {
+    const bool is_detailed = blocks_.first_line() == header;
+    if (is_detailed) blocks_.take_first_line();
+    entries_.emplace(blocks_, is_detailed ? DetailedReader::read_all : read_transfers);
+  }
+  return entries_->next();
 }
 
 }  // namespace checker

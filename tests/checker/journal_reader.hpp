@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "formats.hpp"
+#include "parsed_lines.hpp"
 
 namespace checker {
 
@@ -63,18 +63,16 @@ struct Entry {
 
 class JournalReader {
  public:
-  explicit JournalReader(std::string path) : lines_(std::move(path)) {}
+  explicit JournalReader(std::string path) : blocks_(std::move(path)) {}
 
-  std::optional<Entry> next();
+  // Null at the end. The entry lasts until the next call.
+  const Entry* next();
+  // A later entry, if it is at hand.
+  const Entry* peek(size_t skipped) const { return entries_ ? entries_->peek(skipped) : nullptr; }
 
  private:
-  Entry read_detailed();
-  std::optional<uint64_t> read_cell();
-  Wide read_value(char separator);
-  void skip_texts();
-
-  LineReader lines_;
-  bool is_detailed_ = false;
+  BlockReader blocks_;
+  std::optional<ParsedLines<Entry>> entries_;
 };
 
 }  // namespace checker

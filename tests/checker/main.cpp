@@ -24,13 +24,15 @@ a model of the test ledger that shares no code with Keelhold:
   --whole-journal     entries from before the earliest record need a sender too (not with `up --history`)
   --gateway-keys FILE the founding's `gateway-public-keys`. Without it, an entry's word is taken for who has them,
                       and a revocation is judged wrongly if one was admitted under a second number
-  --rows-in-memory N  sort this many rows at a time (default 2097152); $TMPDIR needs 72 bytes for each row
+  --rows-in-memory N  sort in runs of this many rows (default 2097152), four at a time. Each takes 72 bytes there,
+                      and about 25 in $TMPDIR
   --longest-statement N
                       no statement lists more. Entries from before the earliest record are then replayed first,
                       so a long history can come through a pipe while bench still writes the record
 
-Give it every run's record. If the ledger has more than transfers, export it with --detailed. The replay then
-judges every operation, expiry, operators' order and window too, though only transfers need a sender.
+The export and, without --longest-statement, the records may be pipes. Give it every run's record.
+If the ledger has more than transfers, export it with --detailed. The replay then judges every operation,
+expiry, operators' order and window too, though only transfers need a sender.
 Exits with 0 if all is well, 1 at the first broken promise, and 2 if the input cannot be judged.
 )";
 

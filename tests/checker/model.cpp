@@ -1,6 +1,9 @@
 #include "model.hpp"
 
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <memory>
 
 namespace checker {
 namespace {
@@ -25,9 +28,20 @@ bool is_answer(const Entry& entry) {
 
 }  // namespace
 
+// Payments go to and fro between all of them, so with small pages each would miss the TLB twice.
+void Model::Accounts::reserve(uint64_t count) {
+  constexpr size_t huge_page = size_t{2} << 20;
+  auto& run = runs_.back().second;
+  run.reserve(count);
+  void* first = run.data();
+  size_t bytes = count * sizeof(Account);
+  if (std::align(huge_page, huge_page, first, bytes) != nullptr) madvise(first, bytes, MADV_HUGEPAGE);
+}
+
 Model::Model(const Shape& shape) : shape_(shape), money_(Wide{shape.accounts} * shape.opening_balance) {
+  accounts_.reserve(shape.accounts);
   for (uint64_t account = 0; account < shape.accounts; ++account)
-    accounts_.open(1, {shape.opening_balance, 0, static_cast<uint32_t>(account % shape.institutions)});
+    accounts_.open({shape.opening_balance, 0, static_cast<uint32_t>(account % shape.institutions)});
   for (uint64_t id = 0; id < std::min(shape.institutions, max_members); ++id) add_member(id);
   open_with_gateways(shape.gateways);
 }
@@ -39,6 +53,7 @@ void Model::open_with_gateways(uint64_t count) {
 void Model::remember_newest(uint64_t account, uint64_t entries) {
   auto& needed = pasts_[account].needed;
   needed = std::max(needed, entries);
+  if (accounts_.has(account)) accounts_[account].has_past = true;
 }
 
 Outcome Model::read_outcome(uint64_t gateway, uint64_t account) const {
@@ -397,9 +412,8 @@ void Model::reserve(Hold hold, int sign, uint64_t paid) {
 }
 
 void Model::note(uint64_t account, uint64_t position, int sign) {
-  const auto past = pasts_.find(account);
-  if (past == pasts_.end()) return;
-  auto& [needed, positions] = past->second;
+  if (!accounts_[account].has_past) return;
+  auto& [needed, positions] = pasts_.at(account);
   if (sign < 0) return positions.pop_back();
   // Trials may yet be taken back, and must not push anything out.
   if (positions.size() >= 2 * needed && trials_.empty())
@@ -410,7 +424,8 @@ void Model::note(uint64_t account, uint64_t position, int sign) {
 void Model::open_accounts(const Entry& entry) {
   require(entry.outcome != ok || entry.transfer.credit == accounts_.next(),
           "those are not the next accounts");
-  accounts_.open(entry.transfer.amount, {.member = static_cast<uint32_t>(entry.member)});
+  for (uint64_t opened = 0; opened < entry.transfer.amount; ++opened)
+    accounts_.open({.member = static_cast<uint32_t>(entry.member), .has_past = pasts_.contains(accounts_.next())});
 }
 
 }  // namespace checker

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 #include <tuple>
 #include <unordered_map>
@@ -28,6 +29,9 @@ class Model {
 
   // Applies the entry as the rules decide it, and returns their outcome. May throw ImpossibleEntry.
   Outcome settle(const Entry& entry);
+  void prefetch(uint64_t account) const {
+    if (accounts_.has(account)) __builtin_prefetch(&accounts_[account]);
+  }
   uint64_t gateways() const { return gateways_.size(); }
   Outcome read_outcome(uint64_t gateway, uint64_t account) const;
   uint64_t balance(uint64_t account) const { return accounts_[account].balance; }
@@ -38,22 +42,27 @@ class Model {
   static constexpr uint64_t max_members = 65'536;
   static constexpr uint64_t max_accounts = 1'000'000'000;
 
-  struct Account {
+  struct alignas(32) Account {
     uint64_t balance = 0;
     uint64_t reserved = 0;
     uint32_t member = 0;
     AccountState state = AccountState::active;
+    bool has_past = false;  // in `pasts_`
   };
 
   // By their numbers, which leap at a recovery.
   class Accounts {
-    static auto& run_of(auto& self, uint64_t number) { return *std::prev(self.runs_.upper_bound(number)); }
+    static auto& run_of(auto& self, uint64_t number) {
+      auto run = self.runs_.rbegin();
+      while (run->first > number) ++run;
+      return *run;
+    }
     static auto& at(auto& self, uint64_t number) {
       auto& [first, run] = run_of(self, number);
       return run[number - first];
     }
 
-    std::map<uint64_t, std::vector<Account>> runs_{{0, {}}};  // by the first number of each
+    std::vector<std::pair<uint64_t, std::vector<Account>>> runs_{{0, {}}};  // by the first number of each
     uint64_t size_ = 0;
 
    public:
@@ -64,11 +73,13 @@ class Model {
     }
     Account& operator[](uint64_t number) { return at(*this, number); }
     const Account& operator[](uint64_t number) const { return at(*this, number); }
-    void leap_to(uint64_t number) { runs_[number]; }
-    void open(uint64_t count, const Account& account) {
-      auto& run = runs_.rbegin()->second;
-      run.insert(run.end(), count, account);
-      size_ += count;
+    void reserve(uint64_t count);
+    void leap_to(uint64_t number) {
+      if (number > runs_.back().first) runs_.push_back({number, {}});
+    }
+    void open(const Account& account) {
+      runs_.back().second.push_back(account);
+      ++size_;
     }
   };
 
@@ -192,7 +203,7 @@ class Model {
   std::vector<Gateway> gateways_;
   std::unordered_map<uint64_t, Member> members_;
   std::vector<uint64_t> joined_;  // the members, in that order
-  std::unordered_map<uint64_t, Past> pasts_;
+  boost::unordered_flat_map<uint64_t, Past> pasts_;
   std::map<uint64_t, Hold> holds_;
   std::set<HoldRank> hold_ranks_;
   std::map<std::string, uint64_t> stopped_keys_;
