@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <ranges>
 
 #include "audit/any_entry.hpp"
 #include "protocol/limits.hpp"
@@ -11,8 +12,10 @@ namespace {
 
 // Change it with what is saved.
 constexpr std::string_view progress_domain = "keelhold/audit-progress/3";
-// How many live balances may be waiting for the replay to reach their positions.
-constexpr u64 accounts_per_round = 256 * 1024;
+// No read is in flight between two rounds, so a large ledger gets longer ones, and not more.
+constexpr u64 max_rounds = 32;
+// A worker may be reading a whole segment of a store, which takes as long as replaying about this many slices.
+constexpr std::size_t slices_ahead = 64;
 constexpr std::size_t lookahead = 8;
 
 class Auditor {
@@ -58,7 +61,15 @@ class Auditor {
   }
 
   // A last slice that is not whole stays open, and is compared with what is fetched.
-  Expected<> replay_copy(std::istream& copy) {
+  Expected<> replay_copy(std::istream& copy, const Workers& workers) {
+    JobsInOrder<HashedSlice> slices(workers, slices_ahead);
+    const auto replay_ready = [&](bool are_all_due) -> Expected<> {
+      while (are_all_due ? !slices.empty() : slices.is_full()) {
+        if (const auto replayed = replay(slices.pop()); !replayed)
+          return failure("in the copy, {}", replayed.error().message);
+      }
+      return {};
+    };
     Bytes buffer(2 * slice_entries_ * max_entry_bytes);
     for (std::size_t held = 0; copy;) {
       copy.read(reinterpret_cast<char*>(&buffer[held]), static_cast<std::streamsize>(buffer.size() - held));
@@ -67,12 +78,15 @@ class Auditor {
       const std::vector<ByteView> entries = split_entries(rest);
       for (std::span left(entries); left.size() >= (copy ? slice_entries_ : 1);) {
         const auto run = left.first(std::min<std::size_t>(left.size(), slice_entries_));
-        const HashedSlice slice{Bytes(rest.data(), &run.back().back() + 1), root_of_run(run)};
-        if (const auto replayed = replay(slice); !replayed)
-          return failure("in the copy, {}", replayed.error().message);
+        const ByteView bytes(rest.data(), &run.back().back() + 1);
+        slices.push([slice = HashedSlice{Bytes(bytes.begin(), bytes.end())}]() mutable {
+          slice.root = root_of_run(split_entries(slice.entries));
+          return std::move(slice);
+        });
         left = left.subspan(run.size());
-        rest = rest.subspan(slice.entries.size());
+        rest = rest.subspan(bytes.size());
       }
+      KEELHOLD_TRY(replay_ready(!copy || rest.size() == buffer.size()));
       if (!copy && !rest.empty()) return failure("the copy ends in the middle of an entry");
       if (rest.size() == buffer.size()) return failure("the copy holds something that is no entry");
       held = rest.size();
@@ -83,14 +97,14 @@ class Auditor {
   }
 
   // The replay stands still while a round of balances is read, so no read is ever behind it.
-  Expected<AuditReport> run() {
+  Expected<AuditReport> run(u64 accounts_per_round) {
     KEELHOLD_TRY(catch_up());
     // Later accounts are the next audit's: every round may find more.
     const u64 accounts = replay_.state().accounts.size();
-    for (u64 first = 0; first < accounts; first += accounts_per_round) {
-      KEELHOLD_TRY(read_live(first, std::min(first + accounts_per_round, accounts)));
-      KEELHOLD_TRY(catch_up());
-    }
+    const Rounds rounds{accounts, std::max(accounts_per_round, accounts / max_rounds)};
+    // A member's read also shows whose the account is, and a door gives the clerk only 50 pages a second.
+    if (replay_.state().version < 3 || has_every_key(accounts)) KEELHOLD_TRY(compare_as_members(rounds));
+    if (compared_ < accounts && replay_.state().version >= 3) KEELHOLD_TRY(compare_as_clerk(rounds));
     if (replay_.entries() < cluster_.first_entries())
       return failure("the journal lacks some of the {} entries that the genesis file gives it",
                      cluster_.first_entries());
@@ -112,6 +126,16 @@ class Auditor {
   struct LiveRead {
     AccountId account = 0;
     AuditSource::Reading reading;
+  };
+
+  struct Rounds {
+    u64 accounts = 0;
+    u64 length = 0;  // in accounts that are read
+  };
+
+  struct Plan {
+    std::vector<AuditSource::Reads> orders;
+    u64 end = 0;  // the row at which the next round begins
   };
 
   Expected<> catch_up() {
@@ -177,7 +201,8 @@ class Auditor {
   Expected<> compare_due_reads() {
     for (; !reads_.empty() && reads_.front().reading.position <= replay_.position(); reads_.pop_front()) {
       const auto& [account, reading] = reads_.front();
-      KEELHOLD_TRY(replay_.check_read(account, reading.position, reading.result));
+      KEELHOLD_TRY(replay_.check_read(account, reading.position,
+ reading.balance ? ReadResult(*reading.balance) : ReadResult(DeclinedRead{})));
       ++compared_;
     }
     return {};
@@ -187,62 +212,101 @@ class Auditor {
     return replay_.state().totals.operator_orders + replay_.state().totals.stop_orders;
   }
 
-  // As the members would, if there is a key for each of them.
-  Expected<> read_live(u64 first, u64 end) {
-    std::vector<AuditSource::Reads> orders = plan_reads(first, end);
-    u64 planned = 0;
-    for (const AuditSource::Reads& order : orders) planned += order.accounts.size();
-    if (planned < end - first && replay_.state().version >= 3) KEELHOLD_TRY(read_as_clerk(first, end));
-    if (reads_.empty()) KEELHOLD_TRY(read_as_members(std::move(orders), first, end));
-    std::ranges::sort(reads_, {}, [](const LiveRead& read) { return read.reading.position; });
+  Expected<> compare_as_clerk(const Rounds& rounds) {
+    for (u64 first = 0; first < rounds.accounts; first += rounds.length) {
+      const auto readings = source_.read_as_clerk(first, std::min(first + rounds.length, rounds.accounts));
+      KEELHOLD_TRY(readings);
+      if (readings->empty()) return {};
+      if (first == 0) compared_ = 0;
+      for (u64 row = first; const AuditSource::Reading& reading : *readings)
+        reads_.push_back({replay_.state().accounts.numbers.number_of(row++), reading});
+      KEELHOLD_TRY(compare_round());
+    }
     return {};
   }
 
-  Expected<> read_as_clerk(u64 first, u64 end) {
-    const auto readings = source_.read_as_clerk(first, end);
-    KEELHOLD_TRY(readings);
-    for (const AuditSource::Reading& reading : *readings)
-      reads_.push_back({replay_.state().accounts.numbers.number_of(first++), reading});
+  // A few members at a time, and all of their accounts. So orders are full, and a member's connections are
+  // opened once.
+  Expected<> compare_as_members(const Rounds& rounds) {
+    std::vector<MemberId> members;
+    for (const auto& [member, gateway] : find_readers()) members.push_back(member);
+    std::ranges::sort(members);
+    for (std::span<const MemberId> rest = members; !rest.empty();) {
+      const auto group = rest.first(std::min(rest.size(), AuditSource::max_readers));
+      for (u64 first = 0; first < rounds.accounts;) {
+        const auto end = read_as_members(group, first, rounds);
+        KEELHOLD_TRY(end);
+        KEELHOLD_TRY(compare_round());
+        first = *end;
+      }
+      rest = rest.subspan(group.size());
+    }
     return {};
   }
 
-  Expected<> read_as_members(std::vector<AuditSource::Reads> orders, u64 first, u64 end) {
-    auto results = source_.read_accounts(orders);
+  Expected<> compare_round() {
+    const auto position_of = [](const LiveRead& read) { return read.reading.position; };
+    if (!std::ranges::is_sorted(reads_, {}, position_of)) std::ranges::sort(reads_, {}, position_of);
+    return catch_up();
+  }
+
+  // Returns the row at which the round ended.
+  Expected<u64> read_as_members(std::span<const MemberId> group, u64 first, const Rounds& rounds) {
+    Plan plan = plan_reads(group, first, rounds);
+    auto results = source_.read_accounts(plan.orders);
     while (!results) {
       // Since the replay's header, the operators may have revoked one of those gateways, or changed its key.
       const u64 known_orders = orders_replayed();
       KEELHOLD_TRY(catch_up());
       if (orders_replayed() == known_orders) return tl::unexpected(results.error());
-      orders = plan_reads(first, end);
-      results = source_.read_accounts(orders);
+      plan = plan_reads(group, first, rounds);
+      results = source_.read_accounts(plan.orders);
     }
-    for (const AuditSource::Reads& order : orders) {
+    for (const AuditSource::Reads& order : plan.orders) {
       for (const AccountId account : order.accounts) reads_.push_back({account, results->at(reads_.size())});
     }
-    return {};
+    return plan.end;
   }
 
-  std::vector<AuditSource::Reads> plan_reads(u64 first, u64 end) {
-    std::map<InstitutionId, AuditSource::Reads> filling;
-    for (auto gateway = static_cast<GatewayId>(replay_.state().gateways.size()); gateway-- > 0;) {
-      const InstitutionId institution = replay_.state().gateways[gateway].member;
-      if (!filling.contains(institution) && can_read_as(gateway)) filling[institution].gateway = gateway;
+  // `group` is sorted.
+  Plan plan_reads(std::span<const MemberId> group, u64 first, const Rounds& rounds) {
+    std::map<MemberId, AuditSource::Reads> filling;
+    for (const auto& [member, gateway] : find_readers(group.front(), group.back())) {
+      if (std::ranges::binary_search(group, member)) filling[member].gateway = gateway;
     }
-    std::vector<AuditSource::Reads> orders;
-    for (u64 index = first; index < end; ++index) {
-      const AccountId account = replay_.state().accounts.numbers.number_of(index);
-      const auto found = filling.find(replay_.state().accounts[account].member);
+    const replay::Accounts& accounts = replay_.state().accounts;
+    Plan plan{.end = first};
+    for (u64 planned = 0; plan.end < rounds.accounts && planned < rounds.length; ++plan.end) {
+      const MemberId member = accounts.rows[plan.end].member;
+      const auto found = member >= group.front() && member <= group.back() ? filling.find(member) : filling.end();
       if (found == filling.end()) continue;
       AuditSource::Reads& order = found->second;
-      order.accounts.push_back(account);
-      if (order.accounts.size() == limits::operations_per_request) {
-        orders.push_back({order.gateway, std::exchange(order.accounts, {})});
-      }
+      order.accounts.push_back(accounts.numbers.number_of(plan.end));
+      ++planned;
+      if (order.accounts.size() == limits::operations_per_request)
+        plan.orders.push_back({order.gateway, std::exchange(order.accounts, {})});
     }
-    for (auto& [institution, order] : filling) {
-      if (!order.accounts.empty()) orders.push_back(std::move(order));
+    for (auto& [member, order] : filling) {
+      if (!order.accounts.empty()) plan.orders.push_back(std::move(order));
     }
-    return orders;
+    return plan;
+  }
+
+  bool has_every_key(u64 accounts) {
+    const auto readers = find_readers();
+    return std::ranges::all_of(std::span(replay_.state().accounts.rows).first(accounts),
+                               [&](const replay::Account& account) { return readers.contains(account.member); });
+  }
+
+  // For each of these members, the newest of its gateways whose key the source has.
+  boost::unordered_flat_map<MemberId, GatewayId> find_readers(MemberId lowest = 0, MemberId highest = ~MemberId{0}) {
+    boost::unordered_flat_map<MemberId, GatewayId> readers;
+    for (auto gateway = static_cast<GatewayId>(replay_.state().gateways.size()); gateway-- > 0;) {
+      const MemberId member = replay_.state().gateways[gateway].member;
+      if (member >= lowest && member <= highest && !readers.contains(member) && can_read_as(gateway))
+        readers[member] = gateway;
+    }
+    return readers;
   }
 
   bool can_read_as(GatewayId number) {
@@ -280,8 +344,8 @@ Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const E
     if (options.on_resume) KEELHOLD_TRY(options.on_resume(auditor.state()));
   }
   auditor.take_founding_keys(options.founding_keys);
-  if (!resumes && options.copy != nullptr) KEELHOLD_TRY(auditor.replay_copy(*options.copy));
-  auto report = auditor.run();
+  if (!resumes && options.copy != nullptr) KEELHOLD_TRY(auditor.replay_copy(*options.copy, options.workers));
+  auto report = auditor.run(options.accounts_per_round);
   if (report && options.progress != nullptr) {
     *options.progress = Bytes();  // it is as large as the accounts
     *options.progress = auditor.save(options.nets);

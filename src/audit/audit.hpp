@@ -5,6 +5,7 @@
 #include <functional>
 #include <istream>
 
+#include "audit/jobs_in_order.hpp"
 #include "audit/net_positions.hpp"
 #include "audit/replay.hpp"
 #include "audit/slices.hpp"
@@ -30,8 +31,15 @@ class AuditSource {
   };
   struct Reading {
     Position position = 0;
-    ReadResult result;
+    std::optional<BalanceReading> balance;  // nothing if the read was declined
+
+    static Reading of(Position position, const ReadResult& result) {
+      const auto* balance = std::get_if<BalanceReading>(&result);
+      return {position, balance != nullptr ? std::optional(*balance) : std::nullopt};
+    }
   };
+  // One call of read_accounts() names no more gateways than this. Each takes f + 2 connections.
+  static constexpr std::size_t max_readers = 128;
   // Ordered reads. One reading for each account, in order.
   virtual Expected<std::vector<Reading>> read_accounts(const std::vector<Reads>& orders) = 0;
 
@@ -76,6 +84,10 @@ struct AuditOptions {
   NetPositions* nets = nullptr;
   // See Replay::take_founding_keys().
   std::span<const PublicKey> founding_keys;
+  // They hash the copy ahead of the replay.
+  Workers workers;
+  // So many live balances may wait for the replay to reach their positions, or a 32nd of all if that is more.
+  u64 accounts_per_round = u64{256} * 1024;
 };
 
 // Fails at the first thing that is wrong. Its memory follows the number of accounts, not of entries.

@@ -11,7 +11,7 @@ bool is_before(Position position, const Entry& entry, const JournalMark& mark) {
 }
 
 // For an entry that moves money. Only the operators' have a single member.
-void count(const Entry& entry, std::map<InstitutionId, NetPositions::Flows>& flows) {
+void count(const Entry& entry, NetPositions::FlowTable& flows) {
   const auto payer = entry.first_is_payee ? entry.second_member : entry.first_member;
   const auto payee = entry.first_is_payee ? entry.first_member : entry.second_member;
   if (payer && payee == payer) {

@@ -2,6 +2,7 @@
 
 // What the institutions owe one another for a range of the journal.
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
 #include "protocol/entry.hpp"
@@ -37,6 +38,8 @@ class NetPositions {
     bool operator==(const Flows&) const = default;
   };
 
+  using FlowTable = boost::unordered_flat_map<InstitutionId, Flows>;
+
   explicit NetPositions(JournalRange range) : range_(range) {}
 
   // The sums of the entries beyond the range, as they are saved.
@@ -62,7 +65,7 @@ class NetPositions {
   Position first() const { return first_; }
   Position end() const { return end_; }
   // Of the institutions in whose accounts money moved.
-  const std::map<InstitutionId, Flows>& flows() const { return flows_; }
+  std::map<InstitutionId, Flows> flows() const { return {flows_.begin(), flows_.end()}; }
 
  private:
   JournalRange range_;
@@ -70,9 +73,8 @@ class NetPositions {
   Position first_ = 0;
   Position end_ = 0;
   bool has_ended_ = false;  // the last entry was beyond the range
-  std::map<InstitutionId, Flows> flows_;
-  std::map<InstitutionId, Flows>
-      flows_to_date_;  // once the range has ended: from its start to the last entry
+  FlowTable flows_;
+  FlowTable flows_to_date_;  // once the range has ended: from its start to the last entry
 };
 
 }  // namespace keelhold

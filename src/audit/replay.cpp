@@ -1,5 +1,8 @@
 #include "audit/replay.hpp"
 
+#include <sys/mman.h>
+
+#include <memory>
 #include <ranges>
 
 #include "audit/any_entry.hpp"
@@ -69,6 +72,15 @@ Error lacks_founding_keys(Position position, std::string_view deed) {
       position, deed)};
 }
 
+// Payments go to and fro between all of them, so with small pages each would miss the TLB twice.
+void reserve_in_huge_pages(std::vector<replay::Account>& rows, u64 count) {
+  constexpr std::size_t huge_page = 2 * mib;
+  rows.reserve(count);
+  void* first = rows.data();
+  std::size_t bytes = count * sizeof(replay::Account);
+  if (std::align(huge_page, huge_page, first, bytes) != nullptr) ::madvise(first, bytes, MADV_HUGEPAGE);
+}
+
 }  // namespace
 
 Replay::Replay(const Opening& opening, u64 ring, u64 key_span, LedgerVersion opening_version)
@@ -76,7 +88,7 @@ Replay::Replay(const Opening& opening, u64 ring, u64 key_span, LedgerVersion ope
   state_.opening_institutions = opening.institutions;
   state_.money = opening.accounts * opening.balance;
   state_.keys = {.ring = ring, .span = std::max(ring, key_span)};
-  state_.accounts.rows.reserve(opening.accounts);
+  reserve_in_huge_pages(state_.accounts.rows, opening.accounts);
   for (AccountId number = 0; number < opening.accounts; ++number) {
     state_.accounts.rows.push_back(
         {.balance = opening.balance, .member = static_cast<MemberId>(number % opening.institutions)});

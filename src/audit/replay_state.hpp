@@ -24,7 +24,8 @@ struct ReplayTotals {
 
 namespace replay {
 
-struct Account {
+// None lies across two cache lines.
+struct alignas(32) Account {
   Amount balance = 0;
   Amount reserved = 0;
   Position newest_entry = no_position;

@@ -11,8 +11,7 @@ u64 slice_entries(const Cluster& cluster) {
 
 Digest root_of_run(std::span<const ByteView> entries) {
   MerkleTree tree;
-  tree.reserve(entries.size());
-  for (const ByteView entry : entries) tree.append(entry_leaf(entry));
+  tree.append_all(entry_leaves(entries));
   return tree.root();
 }
 

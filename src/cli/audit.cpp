@@ -1,12 +1,8 @@
-#include <fcntl.h>
-#include <fmt/compile.h>
-#include <unistd.h>
-
 #include <fstream>
 
 #include "audit/door_source.hpp"
 #include "audit/net_positions.hpp"
-#include "cli/detailed_export.hpp"
+#include "cli/export_file.hpp"
 #include "cli/options.hpp"
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
@@ -18,8 +14,8 @@
 #include "ledger/preload.hpp"
 #include "os/clock.hpp"
 #include "os/cluster_files.hpp"
-#include "os/descriptor.hpp"
 #include "os/private_files.hpp"
+#include "os/threads.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -40,60 +36,21 @@ struct Options {
   std::string to;
 };
 
-// The file of --export. If the audit fails, it ends before the entry that is wrong.
-class Export {
- public:
-  Export(const Options& options, LedgerVersion opening_version)
-      : path_(options.export_file), scope_(options.scope), file_(path_, std::ios::binary) {
-    if (!options.has_every_type && !scope_.member && !scope_.window) return;
-    detailed_.emplace(scope_, opening_version);
-    file_ << DetailedExport::header;
-  }
+// More would only wait for the replay, which is one thread.
+constexpr std::size_t max_workers = 8;
 
-  Expected<> resume(const replay::State& state) {
-    if (detailed_) detailed_->resume_in(state.open_window);
-    if (!scope_.window || *scope_.window > state.open_window) return {};
-    return failure(
-        "window {} had begun when --state was saved: give an older copy of that file, or leave --state out",
-        *scope_.window);
-  }
+std::optional<DetailedExport> detailed_export(const Options& options, const Cluster& cluster) {
+  if (!options.has_every_type && !options.scope.member && !options.scope.window) return std::nullopt;
+  return DetailedExport(options.scope, cluster.opening_version());
+}
 
-  void add(Position position, const Entry& entry, ByteView stored) {
-    if (detailed_) {
-      file_ << detailed_->row(position, entry, stored);
-      return;
-    }
-    if (entry.type() != EntryType::transfer) return;
-    std::array<char, 160> row;  // six numbers of at most 20 digits, and an outcome
-    const char* end =
-        fmt::format_to(row.data(), FMT_COMPILE("{},{},{},{},{},{},{}\n"), position, entry.first.book,
-                       entry.first.id, entry.debit, entry.credit, entry.amount, to_string(entry.verdict));
-    file_.write(row.data(), end - row.data());
-  }
-
-  Expected<> check() const {
-    if (!file_) return failure("cannot write {}", path_.string());
-    return {};
-  }
-
-  Expected<> close() {
-    file_.close();
-    KEELHOLD_TRY(check());
-    // No later run repeats these rows once --state has moved, so a power cut must not take them.
-    if (!is_regular_file(path_)) return {};
-    for (const std::filesystem::path& path : {path_, canonical(path_).parent_path()}) {
-      const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-      if (!file || ::fsync(file.get()) != 0) return system_failure("cannot sync", path.native());
-    }
-    return {};
-  }
-
- private:
-  std::filesystem::path path_;
-  ExportScope scope_;
-  std::ofstream file_;
-  std::optional<DetailedExport> detailed_;  // otherwise only transfers get a row
-};
+Expected<> resume_export(ExportFile& rows, const ExportScope& scope, const replay::State& state) {
+  rows.resume_in(state.open_window);
+  if (!scope.window || *scope.window > state.open_window) return {};
+  return failure(
+      "window {} had begun when --state was saved: give an older copy of that file, or leave --state out",
+      *scope.window);
+}
 
 // An export with no rows would pass for a day without payments.
 Expected<> check_exists(const ExportScope& scope, const AuditReport& report) {
@@ -263,7 +220,10 @@ Expected<> run_audit(const Options& options, Output& output) {
   // Most journals need none. The replay fails at the first entry that does.
   const auto founding_keys =
       load_gateway_keys(*cluster, ClusterDirectory(options.directory)).value_or(std::vector<PublicKey>{});
-  std::optional<Export> rows;
+  const std::size_t threads = std::min(available_cores(), max_workers);
+  WorkerPool pool("audit", Priority::lowered, threads);
+  const Workers workers{[&](std::function<void()> job) { pool.submit(std::move(job)); }, threads};
+  std::optional<ExportFile> rows;
   if (!options.export_file.empty()) {
     if (std::error_code none; equivalent(options.export_file, options.copy_file, none))
       return failure("--export would write over the file of --copy");
@@ -272,7 +232,7 @@ Expected<> run_audit(const Options& options, Output& output) {
                                                                  weakly_canonical(options.state_file, none))
       return failure("--export would write over the file of --state");
     KEELHOLD_TRY(make_private_file(options.export_file));
-    KEELHOLD_TRY(rows.emplace(options, cluster->opening_version()).check());
+    KEELHOLD_TRY(rows.emplace(options.export_file, detailed_export(options, *cluster), workers).check());
   }
   std::ofstream new_copy;
   KEELHOLD_TRY(open_new_copy(options.new_copy_file, new_copy));
@@ -294,7 +254,7 @@ Expected<> run_audit(const Options& options, Output& output) {
     if (!reader) return in_context("--store", reader.error());
     if (const auto whole = check_has_no_gap(*cluster, **reader); !whole)
       return in_context(options.store.string(), whole.error());
-    stored.emplace(*cluster, *reader, source);
+    stored.emplace(*cluster, *reader, source, workers);
   }
   std::istream first_entries(copy ? copy.rdbuf() : nullptr);
   if (stored) first_entries.rdbuf(&*stored);
@@ -305,9 +265,10 @@ Expected<> run_audit(const Options& options, Output& output) {
       {.key_span = options.key_span,
        .copy = first_entries ? &first_entries : nullptr,
        .progress = options.state_file.empty() ? nullptr : &*progress,
-       .on_resume = [&](const replay::State& state) { return rows ? rows->resume(state) : Expected<>(); },
+       .on_resume = [&](const replay::State& state) { return rows ? resume_export(*rows, options.scope, state) : Expected<>(); },
        .nets = &positions,
-       .founding_keys = founding_keys});
+       .founding_keys = founding_keys,
+       .workers = workers});
   if (stored && !stored->outcome()) return in_context(options.store.string(), stored->outcome().error());
   KEELHOLD_TRY(report);
   // Any other store that ends early cannot be told from an older copy.

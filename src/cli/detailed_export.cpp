@@ -20,6 +20,22 @@ std::string number_cell(std::optional<u64> number) {
   return number ? std::to_string(*number) : "";
 }
 
+// Adds cells to a row, each with the comma that follows it.
+struct Line {
+  void put(std::string_view cell) {
+    buffer.append(cell);
+    buffer.push_back(',');
+  }
+
+  void put(std::optional<u64> number) {
+    if (!number) return buffer.push_back(',');
+    const fmt::format_int digits(*number);
+    put(std::string_view(digits.data(), digits.size()));
+  }
+
+  fmt::memory_buffer buffer;
+};
+
 // The cells that depend on an entry's type. Visit its tail with this.
 struct TypedCells {
   void operator()(const tail::Transfer& transfer) {
@@ -169,7 +185,9 @@ struct TypedCells {
   }
 
   bool is_ok() const { return entry.verdict == Verdict::ok; }
-  void add(std::string_view name, const auto& value) { details.push_back(fmt::format("{}={}", name, value)); }
+  void add(std::string_view name, const auto& value) {
+    fmt::format_to(std::back_inserter(details), "{}{}={}", details.empty() ? "" : " ", name, value);
+  }
 
   void take_payment(const PaymentDetails& sent) {
     debit = entry.debit;
@@ -204,69 +222,83 @@ struct TypedCells {
   std::optional<u64> amount;
   std::optional<u64> related;
   PaymentDetails texts;
-  std::vector<std::string> details;
+  std::string details;
+  std::optional<u64> book;
+  std::optional<u64> id;
 };
 
-// The cells `gateway` and `id`. The first side shows its member's volume, so no other member gets it.
-std::string take_first_side(const Entry& entry, TypedCells& cells) {
+// The first side shows its member's volume, so no other member gets it.
+void take_first_side(const Entry& entry, TypedCells& cells) {
   const FirstSide& side = entry.first;
   if (const u64 serial = serial_of(entry); serial != 0) cells.add("serial", serial);
-  if (!side.is_of_call() && entry.type() != EntryType::void_ids) return ",";
+  if (!side.is_of_call() && entry.type() != EntryType::void_ids) return;
   if (side.is_of_call() && side.signer != side.book) cells.add("signer", side.signer);
   if (side.count > 1) {
     cells.add("index", side.index);
     cells.add("count", side.count);
   }
   if (side.atomic) cells.add("atomic", true);
-  return fmt::format("{},{}", side.book, side.id);
+  cells.book = side.book;
+  cells.id = side.id;
 }
 
 // The cells `debit_member`, `credit_member` and `net`.
-std::string party_cells(const Entry& entry, std::optional<MemberId> reader) {
-  if (!entry.second_member) return ",,";
+void put_parties(Line& line, const Entry& entry, std::optional<MemberId> reader) {
+  if (!entry.second_member) return line.put(",,");
   const auto payer = entry.first_is_payee ? entry.second_member : entry.first_member;
   const auto payee = entry.first_is_payee ? entry.first_member : entry.second_member;
   const bool counts = reader && entry.moves_money() && payer != payee;
-  return fmt::format("{},{},{}", number_cell(payer), number_cell(payee),
-                     counts ? fmt::format("{}{}", payer == reader ? "-" : "", entry.amount) : "");
+  line.put(payer);
+  line.put(payee);
+  line.put(counts ? fmt::format("{}{}", payer == reader ? "-" : "", entry.amount) : std::string());
 }
 
 }  // namespace
 
 std::string DetailedExport::row(Position position, const Entry& entry, ByteView stored) {
+  std::string text;
+  append_row(text, position, follow(entry, stored), entry);
+  return text;
+}
+
+std::optional<WindowNumber> DetailedExport::follow(const Entry& entry, ByteView stored) {
   // Windows and feeds begin with format 3.
   const auto window =
       stored.size() == JournalEntry::encoded_bytes ? std::nullopt : std::optional(open_window_);
   if (entry.type() == EntryType::window_closed) ++open_window_;
+  return window;
+}
+
+void DetailedExport::append_row(std::string& text, Position position, std::optional<WindowNumber> window,
+                                const Entry& entry) {
   const bool sees_first_side = !scope_.member || entry.first_member == scope_.member;
-  if (!sees_first_side && entry.second_member != scope_.member) return "";
-  if (scope_.window && window != scope_.window) return "";
+  if (!sees_first_side && entry.second_member != scope_.member) return;
+  if (scope_.window && window != scope_.window) return;
 
   TypedCells cells{entry, entry.first_member};
   std::visit(cells, entry.tail);
-  const std::string book_and_id = sees_first_side ? take_first_side(entry, cells) : ",";
+  if (sees_first_side) take_first_side(entry, cells);
   // No entry says so, and a replay must know it.
   if (position == 0 && opening_version_ != first_ledger_version)
     cells.add("opening_version", opening_version_);
   const SequenceNumber sequence = sees_first_side ? entry.first.sequence : entry.second.sequence;
-  const std::array line{std::to_string(position),
-                        exact_time(entry.time),
-                        number_cell(window),
-                        scope_.member && window ? std::to_string(sequence) : "",
-                        std::string(to_string(entry.type())),
-                        std::string(to_string(entry.verdict)),
-                        number_cell(cells.member),
-                        book_and_id,
-                        number_cell(cells.debit),
-                        number_cell(cells.credit),
-                        number_cell(cells.amount),
-                        party_cells(entry, scope_.member),
-                        number_cell(cells.related),
-                        fmt::to_string(fmt::join(cells.details, " ")),
-                        text_cell(format_reference(entry.reference)),
-                        text_cell(cells.texts.end_to_end_id),
-                        text_cell(cells.texts.remittance)};
-  return fmt::format("{}\n", fmt::join(line, ","));
+  if (std::exchange(last_time_, entry.time) != entry.time) last_time_cell_ = exact_time(entry.time);
+  Line line;
+  line.put(position);
+  line.put(last_time_cell_);
+  line.put(window);
+  line.put(scope_.member && window ? std::optional(sequence) : std::nullopt);
+  line.put(to_string(entry.type()));
+  line.put(to_string(entry.verdict));
+  for (const auto& number : {cells.member, cells.book, cells.id, cells.debit, cells.credit, cells.amount})
+    line.put(number);
+  put_parties(line, entry, scope_.member);
+  line.put(cells.related);
+  line.put(cells.details);
+  line.put(text_cell(format_reference(entry.reference)));
+  line.put(text_cell(cells.texts.end_to_end_id));
+  line.put(text_cell(cells.texts.remittance));
+  text.append(line.buffer.data(), line.buffer.size()).back() = '\n';
 }
 
 }  // namespace keelhold

@@ -27,10 +27,18 @@ class DetailedExport {
   // Call it for each entry in turn, with what an EntryObserver gets. Empty if the entry is out of scope.
   std::string row(Position position, const Entry& entry, ByteView stored);
 
+  // The two halves of row(). Only the first must see each entry in turn. It returns the entry's window.
+  std::optional<WindowNumber> follow(const Entry& entry, ByteView stored);
+  void append_row(std::string& text, Position position, std::optional<WindowNumber> window,
+                  const Entry& entry);
+
  private:
   ExportScope scope_;
   LedgerVersion opening_version_;
   WindowNumber open_window_ = 1;
+  // A block's entries share their time.
+  std::optional<Time> last_time_;
+  std::string last_time_cell_;
 };
 
 }  // namespace keelhold

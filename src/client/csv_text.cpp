@@ -1,8 +1,6 @@
 #include "client/csv_text.hpp"
 
 #include <algorithm>
-#include <iomanip>
-#include <sstream>
 
 #include "base/bytes.hpp"
 
@@ -27,15 +25,15 @@ bool needs_guard(std::string_view rest) {
 
 std::string text_cell(std::string_view text) {
   if (text.empty()) return "";
-  std::string guarded = static_cast<u8>(text.front()) <= ' ' || needs_guard(text) ? "'" : "";
+  std::string cell = static_cast<u8>(text.front()) <= ' ' || needs_guard(text) ? "\"'" : "\"";
   for (std::size_t index = 0; index < text.size(); ++index) {
-    guarded += text[index];
+    cell += text[index];
+    if (text[index] == '"') cell += '"';
     if (cell_ends.find(text[index]) != std::string_view::npos && needs_guard(text.substr(index + 1)))
-      guarded += '\'';
+      cell += '\'';
   }
-  std::ostringstream cell;
-  cell << std::quoted(guarded, '"', '"');
-  return std::move(cell).str();
+  cell += '"';
+  return cell;
 }
 
 }  // namespace keelhold

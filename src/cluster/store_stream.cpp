@@ -7,31 +7,52 @@
 namespace keelhold {
 
 StoreStream::int_type StoreStream::underflow() {
-  buffer_.clear();
-  if (outcome_) outcome_ = read_next();
-  setg(buffer_.data(), buffer_.data(), buffer_.data() + buffer_.size());
-  return buffer_.empty() ? traits_type::eof() : traits_type::to_int_type(buffer_.front());
+  if (next_chunk_ == chunks_.size()) {
+    if (!has_ended_) outcome_ = read_next();
+    has_ended_ = next_chunk_ == chunks_.size();
+    if (has_ended_) return traits_type::eof();
+  }
+  Bytes& chunk = chunks_[next_chunk_++];
+  char* first = reinterpret_cast<char*>(chunk.data());
+  setg(first, first, first + chunk.size());
+  return traits_type::to_int_type(*first);
+}
+
+void StoreStream::read_ahead() {
+  for (; !reads_.is_full(); ++unasked_) {
+    if (unasked_ % numbers_per_folder == 0) {
+      auto listed = store_->list_folder(ObjectKind::segment, 0, unasked_ / numbers_per_folder);
+      folder_ = listed.value_or(std::vector<ObjectId>{});
+      if (!listed) {
+        reads_.push([error = listed.error()] { return Expected<Candidates>(tl::unexpect, error); });
+        continue;
+      }
+    }
+    std::set<Digest> roots;
+    for (const ObjectId& id : folder_) {
+      if (id.node.number == unasked_) roots.insert(id.root);
+    }
+    reads_.push([this, roots = std::move(roots), number = unasked_]() -> Expected<Candidates> {
+      Candidates runs;
+      for (const Digest& root : roots)
+        runs.push_back(history_.chunks({{0, number}, root}, 0, history_.shape().chunks()));
+      return runs;
+    });
+  }
 }
 
 Expected<> StoreStream::read_next() {
-  if (next_ % numbers_per_folder == 0) {
-    auto listed = store_->list_folder(ObjectKind::segment, 0, next_ / numbers_per_folder);
-    KEELHOLD_TRY(listed);
-    folder_ = std::move(*listed);
-  }
-  std::set<Digest> roots;
-  for (const ObjectId& id : folder_) {
-    if (id.node.number == next_) roots.insert(id.root);
-  }
+  read_ahead();
+  auto runs = reads_.pop();
+  KEELHOLD_TRY(runs);
   const u64 width = cluster_.segment_entries();
   // Positions leap where an earlier recovery may have given entries up.
   const auto is_here = [&](const Leap& leap) { return leap.index / width == next_; };
   const bool ends_a_cluster = (cluster_.genesis().descent && next_ == cluster_.first_entries() / width) ||
                               std::ranges::any_of(cluster_.positions().leaps, is_here);
-  const bool is_in_doubt = roots.size() > 1 || last_had_rivals_ || ends_a_cluster;
+  const bool is_in_doubt = runs->size() > 1 || last_had_rivals_ || ends_a_cluster;
   Expected<> outcome;
-  for (const Digest& root : roots) {
-    const StoredHistory::ChunkRun run = history_.chunks({{0, next_}, root}, 0, history_.shape().chunks());
+  for (StoredHistory::ChunkRun& run : *runs) {
     if (run.flaw) {
       outcome = failure("{}", run.flaw->cause);
       continue;
@@ -41,12 +62,13 @@ Expected<> StoreStream::read_next() {
       KEELHOLD_TRY(belongs);
       if (!*belongs) continue;
     }
-    for (const Bytes& chunk : run.chunks) buffer_.insert(buffer_.end(), chunk.begin(), chunk.end());
+    chunks_ = std::move(run.chunks);
+    next_chunk_ = 0;
     ++next_;
-    last_had_rivals_ = roots.size() > 1;
+    last_had_rivals_ = runs->size() > 1;
     return {};
   }
-  return outcome && !roots.empty() ? check_only_rivals_follow() : outcome;
+  return outcome && !runs->empty() ? check_only_rivals_follow() : outcome;
 }
 
 Expected<bool> StoreStream::is_ours(SegmentNumber number, const StoredHistory::ChunkRun& run) {

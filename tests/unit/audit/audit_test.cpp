@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <sstream>
+#include <thread>
 
 #include "audit/any_entry.hpp"
 #include "fakes/test_cluster.hpp"
@@ -72,14 +73,18 @@ struct BusyCluster final : AuditSource {
   Expected<std::vector<Reading>> read_accounts(const std::vector<Reads>& orders) override {
     if (const auto refuse = std::exchange(refuse_once, nullptr)) return refuse(orders.at(0).gateway);
     std::vector<Reading> results;
+    std::set<GatewayId> gateways;
     for (const auto& [gateway, accounts] : orders) {
+      gateways.insert(gateway);
+      EXPECT_LE(gateways.size(), max_readers);
+      read_by_members.insert(accounts.begin(), accounts.end());
       work(3);
       CommandBody body;
       for (const AccountId account : accounts) body.reads.emplace_back(ReadBalance{account});
       if (test.state().due_hold(test.time())) test.block();
       const GatewayResult result = test.execute(test.command_of(gateway, body));
       if (result.disposition != Disposition::executed) return failure("not admitted");
-      for (const ReadResult& read : result.reads) results.push_back({result.position, read});
+      for (const ReadResult& read : result.reads) results.push_back(Reading::of(result.position, read));
     }
     if (after_reads) after_reads(results);
     return results;
@@ -122,6 +127,7 @@ struct BusyCluster final : AuditSource {
   std::map<u64, Amount> money_at;  // by the journal's size
 
   std::vector<Bytes> journal;
+  std::multiset<AccountId> read_by_members;
   bool attests_changes = true;
   bool has_every_key = true;
   bool has_clerk = false;
@@ -375,10 +381,10 @@ TEST(Audit, DoesNotResumeOverARewrittenPastOrFromADamagedState) {
 
 TEST(Audit, FailsOnAWrongOrStaleRead) {
   const std::vector<std::function<void(AuditSource::Reading&)>> lies{
-      [](auto& read) { ++std::get<BalanceReading>(read.result).balance; },
-      [](auto& read) { ++std::get<BalanceReading>(read.result).reserved; },
-      [](auto& read) { ++std::get<BalanceReading>(read.result).newest_entry; },
-      [](auto& read) { read.result = DeclinedRead{}; },
+      [](auto& read) { ++read.balance->balance; },
+      [](auto& read) { ++read.balance->reserved; },
+      [](auto& read) { ++read.balance->newest_entry; },
+      [](auto& read) { read.balance.reset(); },
       [](auto& read) { read.position = 0; },
       [](auto& read) { read.position += 1'000'000; }};
   for (const auto& lie : lies) {
@@ -402,6 +408,75 @@ TEST(Audit, FailsIfWhatItHasReplayedIsRewritten) {
   EXPECT_THAT(cluster.complaint(), HasSubstr("rewritten"));
 }
 
+// More members than one round reads as, and more accounts than it holds.
+struct LargeCluster {
+  LargeCluster() {
+    cluster.test.numbered(RaiseVersion{3});
+    for (MemberId member = 1000; member < 1000 + AuditSource::max_readers + 5; ++member) {
+      cluster.test.numbered(AddMember{member});
+      cluster.test.numbered(OpenAccounts{member, 2});
+    }
+    cluster.quieten();
+    cluster.has_clerk = true;
+    cluster.options.accounts_per_round = 100;
+  }
+
+  BusyCluster cluster;
+};
+
+TEST(LargeAudits, ReadEachAccountOnceAsItsMember) {
+  LargeCluster large;
+  const AuditReport report = large.cluster.run_audit().value();
+  EXPECT_EQ(report.accounts_compared, report.accounts);
+  EXPECT_EQ(large.cluster.read_by_members.size(), report.accounts);
+  for (AccountId account = 0; account < report.accounts; ++account)
+    EXPECT_EQ(large.cluster.read_by_members.count(account), 1U) << account;
+}
+
+TEST(LargeAudits, FailOnAWrongBalanceInAnyRound) {
+  for (const bool has_every_key : {true, false}) {
+    LargeCluster large;
+    BusyCluster& cluster = large.cluster;
+    cluster.has_every_key = has_every_key;
+    int rounds = 0;
+    cluster.after_reads = [&](auto& /*readings*/) { ++rounds; };
+    EXPECT_EQ(cluster.complaint(), "none");
+    EXPECT_GE(rounds, 3);
+    for (int lying = 0; lying < rounds; ++lying) {
+      cluster.after_reads = [lying, round = 0](auto& readings) mutable {
+        if (round++ == lying) ++readings.back().balance->balance;
+      };
+      EXPECT_THAT(cluster.complaint(), HasSubstr("the cluster read account")) << lying;
+    }
+  }
+}
+
+TEST(LargeAudits, TurnToTheClerkIfAMembersLastKeyIsRevokedMeanwhile) {
+  LargeCluster large;
+  BusyCluster& cluster = large.cluster;
+  cluster.after_reads = [&, is_first = true](auto& /*readings*/) mutable {
+    const auto last = static_cast<GatewayId>(cluster.test.state().books().size() - 1);
+    if (std::exchange(is_first, false)) cluster.test.numbered(RevokeGateway{last});
+  };
+  const AuditReport report = cluster.run_audit().value();
+  EXPECT_LT(cluster.read_by_members.size(), report.accounts);
+  EXPECT_EQ(report.accounts_compared, report.accounts);
+}
+
+TEST(LargeAudits, ReplayACopyInOrderWhicheverWorkerIsFirst) {
+  BusyCluster cluster;
+  cluster.work(2000);
+  cluster.quieten();
+  std::string entries;
+  for (const Bytes& entry : cluster.journal) entries.append(entry.begin(), entry.end());
+  std::istringstream copy(entries);
+  std::vector<std::jthread> threads;
+  cluster.options.copy = &copy;
+  cluster.options.workers = {[&](std::function<void()> job) { threads.emplace_back(std::move(job)); }, 1};
+  EXPECT_EQ(cluster.complaint(), "none");
+  EXPECT_GT(threads.size(), 64U);
+}
+
 TEST(ClerksAudits, CompareEveryBalanceWithTheClerksKey) {
   BusyCluster cluster;
   cluster.test.numbered(RaiseVersion{3});
@@ -409,7 +484,7 @@ TEST(ClerksAudits, CompareEveryBalanceWithTheClerksKey) {
   cluster.has_clerk = true;
   const AuditReport report = cluster.run_audit().value();
   EXPECT_EQ(report.accounts_compared, report.accounts);
-  cluster.after_reads = [](auto& readings) { ++std::get<BalanceReading>(readings.back().result).balance; };
+  cluster.after_reads = [](auto& readings) { ++readings.back().balance->balance; };
   EXPECT_THAT(cluster.complaint(), HasSubstr("the cluster read account"));
 }
 
