@@ -54,6 +54,7 @@ Identity identity_of(const Cluster& cluster, Seat seat, Incarnation incarnation,
 
 StateMachine aged_state(const Cluster& cluster) {
   std::vector<PublicKey> keys;
+  keys.reserve(gateways);
   for (GatewayId gateway = 0; gateway < gateways; ++gateway)
     keys.push_back(key_of("gateway", gateway).public_key());
   Format1State old = opening_state(cluster.genesis().opening, keys);

@@ -1,2 +1,2 @@
 keelhold_layer(execution USES keelhold_ledger keelhold_consensus)
-keelhold_inline_deeply(ledger_figures.cpp state_machine.cpp)
+keelhold_inline_deeply(block_hashing.cpp ledger_figures.cpp state_machine.cpp)

@@ -3,8 +3,8 @@
 #include "base/versioned.hpp"
 #include "consensus/context.hpp"
 #include "consensus/cut.hpp"
+#include "execution/block_hashing.hpp"
 #include "execution/handover_pace.hpp"
-#include "execution/side_work.hpp"
 #include "ledger/ledger.hpp"
 #include "ledger/prefetch.hpp"
 #include "protocol/door_link_messages.hpp"
@@ -93,30 +93,29 @@ class StateMachine {
  private:
   // A request on its way to execution. Its memory is used again and again.
   struct Decoded {
+    const Batch* batch = nullptr;
+    std::size_t index = 0;  // in the batch
     Request request;
     CommandBody body;
     bool has_body = false;  // it is a gateway's, and well formed
   };
 
-  // Encoded, and not yet in the block's tree.
-  struct UnhashedResults {
-    Bytes encodings;
-    std::vector<std::size_t> ends;
-
-    void append_to(MerkleTree& tree) const;
-    void clear();
+  // The next request to decode.
+  struct Cursor {
+    std::span<const SharedBatch> batches;
+    std::size_t index = 0;  // in the first of them
   };
 
   StateMachine(const Cluster& cluster, Chain chain, Ledger ledger)
       : cluster_(&cluster), chain_(std::move(chain)), ledger_(std::move(ledger)) {}
 
-  void execute(const Batch& batch, Execution& execution, MerkleTree& tree, SideWork& side);
-  // `tree` and the journal are the side work's until that is finished.
-  void put_hashing_aside(MerkleTree& tree, SideWork& side);
-  // Decodes some requests from `first` on into `decoded_`, fetches their rows, and says how many.
-  std::size_t prepare(const Batch& batch, std::size_t first);
+  // Stops early if the ledger's version rises beyond this release.
+  void execute_requests(const std::vector<SharedBatch>& batches, Execution& execution, MerkleTree& tree,
+                        SideWork& side);
+  // Decodes the next few requests into `decoded_`, and fetches their rows. Empty after the last.
+  std::span<const Decoded> prepare(Cursor& next);
   // Appends its result to those of the last lane.
-  void execute(const Decoded& decoded, const Digest& digest, Execution& execution);
+  void execute(const Decoded& decoded, Execution& execution);
   // Into `result_`.
   void execute(const Decoded& decoded, const Digest& digest);
   // Into `result_`, unless a closed ledger executes the request as an open one does.
@@ -137,7 +136,7 @@ class StateMachine {
   bool is_block_closed_ = false;
   std::vector<Decoded> decoded_ = std::vector<Decoded>(WantedRows::operations_at_once);
   WantedRows wanted_;
-  UnhashedResults unhashed_;
+  BlockHashing hashing_;
   Result result_;
 };
 
