@@ -6,8 +6,8 @@
 
 **Cause.** f+1 prepares make the other replicas skip their own clocks (`consensus/agreement.cpp`), and one site has that many.
 
-**Proposed rule.** Take a date in the future only from f+k+1 seats.
+**Fix.** A replica takes a date that its own clock has not reached only from f+k+1 prepares. Until then the wait counts against the leader, even if the block is adopted. Without spares nothing changes.
 
-**Open: not tried yet.**
+**Cost.** With spares, a seat whose clock is behind needs k more prepares before it sends its own.
 
-**Test.** `test_one_sites_clock_ends_no_hold`, in `test_open_bugs_of_clocks.py` (*soak*), is expected to fail.
+**Tests.** `spec/dates.py`, `SiteClocks.*`, and `test_one_sites_clock_ends_no_hold` (*soak*).
