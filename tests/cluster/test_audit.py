@@ -195,6 +195,7 @@ def test_an_audit_resumes_over_a_recovery_only_if_that_lost_nothing(cluster):
     cluster.run("audit", "--state", late)
     saved = late.read_bytes()
     cluster.down()
+    stores.lose_tails(cluster)
     shutil.rmtree(cluster.dir / "hosts")
     backup.rename(cluster.dir / "hosts")
     cluster.run("recover")

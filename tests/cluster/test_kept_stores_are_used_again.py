@@ -39,7 +39,9 @@ def wait_until_a_checkpoint_is_stored(cluster):
     wait_until("seat 0 has stored a later checkpoint", is_stored)
 
 
-def lose_every_replica(cluster):
+def lose_every_replica(cluster, tails_too=True):
+    if tails_too:
+        stores.lose_tails(cluster)
     for folder in [*cluster.dir.glob("hosts/*/disks"), *cluster.dir.glob("hosts/*/witness")]:
         shutil.rmtree(folder)
 

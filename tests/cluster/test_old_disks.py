@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import KEELHOLD, Process, holds_for, paused, wait_until
+from harness import KEELHOLD, Process, holds_for, paused, stores, wait_until
 from harness.processes import families
 
 
@@ -178,6 +178,7 @@ def test_recover_does_not_call_old_disks_complete(site):
     site.power_off(site.machines(0, 1, 2, 3))
     assert "Complete" in "".join(cluster.json("recover", "--examine")["text"])
     restore()
+    stores.lose_tails(cluster)
     text = "".join(cluster.json("recover", "--examine")["text"])
     assert "NOT known" in text and "Complete" not in text
 

@@ -102,6 +102,7 @@ def test_a_damaged_copy_does_not_hide_the_intact_disk(new_cluster, scratch):
     load.finish()
     entries, disk = cluster.position(), Path(cluster.seat(0)["data_dir"])
     cluster.down()
+    stores.lose_tails(cluster)
     for other in [*cluster.dir.glob("hosts/seat[123]-*"), *cluster.dir.glob("stores/seat[123]")]:
         shutil.rmtree(other)
 
@@ -158,6 +159,7 @@ def test_no_disk_is_passed_over_for_where_it_lies(new_cluster, scratch):
     saved = cluster.transfer(0, 1, 900)
     cluster.wait_until_whole()
     cluster.down()
+    stores.lose_tails(cluster)
     for other in [*hosts.glob("seat[123]-*"), *cluster.dir.glob("stores/seat[123]")]:
         shutil.rmtree(other)
     newest = shutil.move(disk, scratch / "newest")

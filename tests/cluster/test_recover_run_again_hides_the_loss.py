@@ -11,7 +11,7 @@ from harness import wait_until
 from harness.findings import kept_entries
 from harness.machines import admin
 from harness.programs import KEELHOLD, keelhold
-from harness.stores import lose_disks, store_of
+from harness.stores import lose_disks, lose_tails, store_of
 
 
 def test_a_recovery_that_is_run_again_still_says_what_was_given_up(new_cluster):
@@ -229,6 +229,7 @@ def test_first_disks_that_were_made_again_prove_nothing(new_cluster):
     cluster = new_cluster(doors=0)
     cluster.transfer(0, 1, 5)
     cluster.down()
+    lose_tails(cluster)
     for home in cluster.dir.glob("hosts/*-replica*"):
         for made in set(home.iterdir()) - {home / "key", home / "agent.toml"}:
             shutil.rmtree(made) if made.is_dir() else made.unlink()

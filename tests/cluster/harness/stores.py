@@ -83,6 +83,16 @@ def empty(store):
         file.unlink()
 
 
+def tail_parts(store):
+    return sorted(store.glob("piece/1/*/*/*"), key=lambda file: int(file.name.split("-")[0]))
+
+
+def lose_tails(cluster):
+    """As if the cluster had stopped before its vaults' next copy of the entries that are in no segment."""
+    for tail in cluster.dir.glob("stores/*/piece/1"):
+        shutil.rmtree(tail)
+
+
 def lose_disks(cluster, *seats):
     """Their hosts' disks, and their stores."""
     for seat in seats:
