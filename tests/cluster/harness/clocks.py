@@ -51,11 +51,11 @@ class Clock:
         return ["unshare", "--mount", "sh", "-c", f'mount --bind {self.file} {SHIFT} && exec "$@"', "sh"]
 
 
-def common_clock(scratch: Path) -> Clock:
+def common_clock(scratch: Path, source: str = SHIM) -> Clock:
     """Only in a mount namespace of the test's own. Programs pass no environment on, so the loader's own list preloads the shift."""
     shim, bubblewrap, wrapper, changes, work = (scratch / name for name in ("shift.so", "bwrap", "wrapper", "etc", "etc-work"))
     subprocess.run(["clang-19", "-shared", "-fPIC", "-D_GNU_SOURCE", f'-DSHIFT="{SHIFT}"', "-xc", "-", "-o", shim],
-                   input=SHIM, text=True, check=True)
+                   input=source, text=True, check=True)
     shutil.copy("/usr/bin/bwrap", bubblewrap)
     wrapper.write_text(
         f'#!/bin/sh\nexec {bubblewrap} --ro-bind {shim} /shift.so --ro-bind {SHIFT} {SHIFT} --setenv LD_PRELOAD /shift.so "$@"\n')
