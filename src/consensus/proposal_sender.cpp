@@ -12,7 +12,11 @@ constexpr Duration copied_burst = 50ms;
 constexpr Duration shortage_lasts = 10s;
 // For each seat. A fetch costs about one delay, so all doors together can make a follower wait for fetches
 // only a two-hundredth of the time.
-constexpr int delays_of_copying = 200;
+constexpr int delays_per_fetch = 200;
+// An honest door or follower stalls now and then. So this many fetches may be saved up, and bring copies only
+// for a few delays. See journal/copies-in-a-calm-cluster.md.
+constexpr int spare_fetches = 2;
+constexpr int min_delays_of_copying = 10;
 
 }  // namespace
 
@@ -24,8 +28,26 @@ ProposalSender::ProposalSender(const Context& context, const SummaryTable& summa
 
 void ProposalSender::on_fetch(Seat from, const FetchBatches& fetch) {
   if (!exists(context_.cluster, fetch.tip.lane)) return;
-  followers_[from].copies_until[fetch.tip.lane.seat] =
-      context_.now() + delays_of_copying * context_.cluster.seats() * context_.gauge.delay();
+  Follower& follower = followers_[from];
+  const Seat seat = fetch.tip.lane.seat;
+  std::erase(follower.asked_for, seat);
+  follower.asked_for.insert(follower.asked_for.begin(), seat);
+  // One stall brings several fetches.
+  const Time now = context_.now();
+  if (now < follower.copies_until[seat]) return;
+  const Duration delay = context_.gauge.delay();
+  const Duration cost = delays_per_fetch * context_.cluster.seats() * delay;
+  Time& paid_at = follower.fetches_paid_at[seat];
+  paid_at = std::max(paid_at, now) + cost;
+  follower.copies_until[seat] = std::max(now + min_delays_of_copying * delay, paid_at - spare_fetches * cost);
+}
+
+SeatSet ProposalSender::copied_seats(const Follower& follower) const {
+  SeatSet seats;
+  for (const Seat seat : follower.asked_for) {
+    if (seats.count() < context_.cluster.f() && context_.now() < follower.copies_until[seat]) seats.set(seat);
+  }
+  return seats;
 }
 
 bool ProposalSender::can_carry_lanes_of(Seat seat) const {
@@ -47,11 +69,10 @@ void ProposalSender::send(const Proposal& proposal, const Tips& earlier) {
   context_.send(unsure, proposal);
 
   // They come second, since a follower takes a copy only once it has the proof.
-  const Time now = context_.now();
   for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
+    const SeatSet copied = unsure[seat] ? copied_seats(followers_[seat]) : SeatSet();
     for (const Tip& tip : tips) {
-      if (unsure[seat] && now < followers_[seat].copies_until[tip.lane.seat])
-        send_copies(seat, tip, tip_in(earlier, tip.lane).number_in(tip.run));
+      if (copied[tip.lane.seat]) send_copies(seat, tip, tip_in(earlier, tip.lane).number_in(tip.run));
     }
   }
 }

@@ -8,7 +8,8 @@ namespace keelhold {
 // follower has listed every tip, and copies of the batches that it probably lacks.
 //
 // The leader proposes before most summaries have come, so copying all that is unlisted would send most of the
-// load through it. It copies only the lanes of a seat whose batches that follower has lately had to ask for.
+// load through it. It copies only the lanes of the last f seats whose batches that follower has had to ask
+// for, since no more can be hostile. It goes on for long only if the follower keeps asking.
 class ProposalSender {
  public:
   ProposalSender(const Context& context, const SummaryTable& summaries, const Lanes& lanes);
@@ -23,10 +24,14 @@ class ProposalSender {
  private:
   struct Follower {
     Allowance copied_bytes;
-    std::array<Time, limits::seats> copies_until{};  // by the lane's seat
-    std::array<Time, limits::seats> short_until{};   // the same
+    // These are by the lane's seat.
+    std::array<Time, limits::seats> copies_until{};
+    std::array<Time, limits::seats> fetches_paid_at{};
+    std::array<Time, limits::seats> short_until{};
+    std::vector<Seat> asked_for;  // the latest first
   };
 
+  SeatSet copied_seats(const Follower& follower) const;
   void send_copies(Seat to, const Tip& tip, u64 after);
 
   const Context& context_;

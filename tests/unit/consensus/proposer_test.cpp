@@ -213,5 +213,66 @@ TEST_F(Leading, CopiesASeatsBatchesOnlyForAFollowerThatHasHadToAsk) {
   EXPECT_EQ(outlet.sent<SharedBatch>(), std::vector{next});
 }
 
+struct Copying : testing::Test, Voter {
+  static constexpr Seat writer = 6;
+  static constexpr Seat follower = 4;
+
+  Copying() {
+    for (Seat seat = 0; seat < seats; ++seat) tips.push_back(opening(seat));
+  }
+
+  void ask_for_batch_of(Seat seat) { sender.on_fetch(follower, {epoch, 0, tips[seat]}); }
+
+  // With a proposal of a new batch in each seat's lane.
+  SeatSet copied_seats() {
+    const Tips earlier = tips;
+    for (Tip& tip : tips) {
+      const SharedBatch next = batch_after(epoch, tip);
+      lanes.on_batch(member(tip.lane.seat).lease, next);
+      tip = next->tip();
+    }
+    sender.send({.block = {.tips = tips}}, earlier);
+    SeatSet copied;
+    for (const Effects::Message& sent : effects.take().send) {
+      if (const auto* copy = std::get_if<SharedBatch>(&sent.message)) copied.set((*copy)->lane.seat);
+    }
+    return copied;
+  }
+
+  void wait_for_delays(int delays) { settle(delays * gauge.delay()); }
+
+  EffectQueue effects;
+  Context context{process, effects, terms};
+  SummaryTable table{context};
+  Lanes lanes{context, table, {}};
+  ProposalSender sender{context, table, lanes};
+  Tips tips;
+};
+
+TEST_F(Copying, SoonEndsAfterAStall) {
+  for (int fetch = 0; fetch < 10; ++fetch) ask_for_batch_of(writer);
+  EXPECT_EQ(copied_seats(), SeatSet().set(writer));
+  wait_for_delays(11);
+  EXPECT_EQ(copied_seats(), SeatSet());
+}
+
+TEST_F(Copying, LeavesADoorThatWithholdsOneFetchIn200nDelaysAndTwoMore) {
+  for (Seat seat = 0; seat < seats; ++seat) gauge.on_sample(seat, 1ms);
+  int fetches = 0;
+  for (int step = 0; step < 4 * seats; ++step, wait_for_delays(100)) {
+    if (copied_seats()[writer]) continue;
+    ask_for_batch_of(writer);
+    ++fetches;
+  }
+  EXPECT_EQ(fetches, 2 + 2);
+}
+
+TEST_F(Copying, IsOfTheLastFSeatsThatAFollowerHasAskedAbout) {
+  for (Seat seat = 0; seat < seats; ++seat) ask_for_batch_of(seat);
+  EXPECT_EQ(copied_seats(), SeatSet().set(5).set(6));
+  ask_for_batch_of(2);
+  EXPECT_EQ(copied_seats(), SeatSet().set(2).set(6));
+}
+
 }  // namespace
 }  // namespace keelhold
