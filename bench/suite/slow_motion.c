@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/timerfd.h>
 #include <time.h>
@@ -76,6 +77,10 @@ int nanosleep(const struct timespec* duration, struct timespec* left) {
 
 int poll(struct pollfd* files, nfds_t count, int timeout_ms) {
   return CALL_REAL(poll, files, count, (int)stretched(timeout_ms));
+}
+
+int epoll_wait(int epoll, struct epoll_event* events, int count, int timeout_ms) {
+  return CALL_REAL(epoll_wait, epoll, events, count, (int)stretched(timeout_ms));
 }
 
 int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, clockid_t clock,

@@ -21,6 +21,7 @@ class BatchAuthenticator {
   Time authenticate(Lane::Held& held, bool is_full, Duration slot);
   // The outcome of an Effects::RequestCheck, for a batch in one of `lanes`.
   void on_checked(CheckId id, std::optional<u32> forged, std::map<LaneId, Lane>& lanes);
+  bool is_checking() const { return !checks_.empty(); }
 
  private:
   struct Check {

@@ -12,6 +12,8 @@ using Authenticity = Lane::Authenticity;
 constexpr Duration prompt_batch_gap = 2700us;
 constexpr Duration prompt_burst = 24 * prompt_batch_gap;
 constexpr Duration shared_slot = 4ms;
+// A slot may close a nap late. Naps are whole milliseconds, so a shorter slot than 12 ms has none.
+constexpr int naps_per_slot = 12;
 
 Lane::Held* first_unlogged(const Lane& lane) {
   const auto pending = lane.pending();
@@ -33,6 +35,15 @@ Lanes::Lanes(const Context& context, const SummaryTable& summaries, const Tips& 
       prompt_batches_(prompt_burst),
       young_until_(context.now() + context.slots().length() + context.gauge.delay()) {
   on_executed(executed);
+}
+
+Lane& Lanes::lane_of(LaneId id) {
+  ++version_;
+  return lanes_.try_emplace(id, Tip{id}).first->second;
+}
+
+void Lanes::set_full(bool is_full) {
+  if (std::exchange(is_full_, is_full) != is_full) ++version_;
 }
 
 void Lanes::restore(const SharedBatch& batch) {
@@ -83,8 +94,7 @@ void Lanes::on_batch(const Lease& from, const SharedBatch& batch) {
   if (!exists(context_.cluster, batch->lane) || batch->size() == 0) return;
   if (batch->bytes() > limits::batch_bytes || batch->operations() > limits::batch_operations) return;
   const Time now = context_.now();
-  const auto known = lanes_.find(batch->lane);
-  if (known != lanes_.end() && known->second.fill_gap(batch, now)) fetcher_.on_filled(*batch);
+  if (lanes_.contains(batch->lane) && lane_of(batch->lane).fill_gap(batch, now)) fetcher_.on_filled(*batch);
   if (!is_writer(from, *batch)) return;
   Lane& lane = lane_of(batch->lane);
   lane.rhythm().on_batch(slots(), now, batch->size());
@@ -122,6 +132,11 @@ LaneReport Lanes::on_query(const LaneQuery& query) const {
   const u64 would_keep = has_room(query.lane.seat) ? limits::seat_batches : 1;
   report.sent.number = std::min(report.sent.number, lane.base().number + would_keep);
   return report;
+}
+
+void Lanes::on_checked(CheckId id, std::optional<u32> forged) {
+  ++version_;
+  authenticator_.on_checked(id, forged, lanes_);
 }
 
 void Lanes::on_proposed(const Tips& tips, const Summaries& proof, Seat leader) {
@@ -184,9 +199,17 @@ std::optional<LogMark> Lanes::log_through(const Tips& tips) {
 }
 
 Time Lanes::fill_gaps() {
+  if (version_ == version_without_gaps_) return never;
   Time wake = never;
   for (auto& [id, lane] : lanes_) wake = std::min(wake, fetcher_.poll(lane));
+  if (wake == never) version_without_gaps_ = version_;
   return wake;
+}
+
+// Signatures are checked a few at a time, so each check must be heard of at once.
+std::chrono::milliseconds Lanes::longest_nap() const {
+  if (authenticator_.is_checking()) return 0ms;
+  return std::chrono::floor<std::chrono::milliseconds>(slots().length() / naps_per_slot);
 }
 
 bool Lanes::has_steady_lane() const {
@@ -221,6 +244,7 @@ Time Lanes::slot_closes_at(Time last) const {
 }
 
 Time Lanes::poll() {
+  if (std::exchange(version_polled_, version_) == version_ && context_.now() < poll_due_) return poll_due_;
   const bool has_unlogged = std::ranges::any_of(lanes_ | std::views::values, first_unlogged);
   Time wake = has_unlogged ? slot_closes_at(last_logged_at_) : never;
   if (const Time now = context_.now(); wake <= now) {
@@ -229,7 +253,7 @@ Time Lanes::poll() {
     if (context_.effects.last_mark() != before) last_logged_at_ = now;
   }
   for (auto& [id, lane] : lanes_) wake = std::min(wake, authenticate(lane));
-  return wake;
+  return poll_due_ = wake;
 }
 
 Time Lanes::log_batches() {
@@ -254,6 +278,7 @@ Time Lanes::log_batches_of(Seat seat) {
 }
 
 void Lanes::log(Lane::Held& held) {
+  ++version_;
   shares_.charge(*held.batch);
   held.logged = context_.effects.persist(held.batch);
   held.logged_at = context_.now();
@@ -263,6 +288,7 @@ Time Lanes::authenticate(Lane& lane) {
   Time wake = never;
   for (Lane::Held* held : lane.pending()) {
     if (held->logged == 0) break;
+    ++version_;  // it also waits for summaries, so it is looked at in every turn
     if (held->authenticity == Authenticity::forged) {
       const LaneId lane_id = held->batch->lane;
       if (!std::exchange(held->forgery_reported, true))

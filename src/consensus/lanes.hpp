@@ -21,10 +21,12 @@ class Lanes {
   // Shares go on too, or each handover would give a flood a fresh one.
   void go_on_from(const Lanes& earlier);
   // Of history that too few stores hold. The replica then vouches for no new batch that would add to it.
-  void set_full(bool is_full) { is_full_ = is_full; }
+  void set_full(bool is_full);
 
   // Those that have been used in this epoch.
   const std::map<LaneId, Lane>& all() const { return lanes_; }
+  // Rises whenever any of them may have changed. Most turns of a busy replica change none.
+  u64 version() const { return version_; }
   // The latest time at which the batch at one of these tips was logged.
   Time last_logged_among(const Tips& tips);
   // Among the batches held, or executed lately.
@@ -36,7 +38,7 @@ class Lanes {
   ServedBatches& served() { return served_; }
   LaneReport on_query(const LaneQuery& query) const;
   // The outcome of an Effects::RequestCheck.
-  void on_checked(CheckId id, std::optional<u32> forged) { authenticator_.on_checked(id, forged, lanes_); }
+  void on_checked(CheckId id, std::optional<u32> forged);
 
   // `tips` are well formed. The proof is looked at only where this replica cannot tell by itself.
   void on_proposed(const Tips& tips, const Summaries& proof, Seat leader);
@@ -61,13 +63,17 @@ class Lanes {
   // When to do something that is done once in a slot of the clock, and was last done at `last`.
   Time slot_closes_at(Time last) const;
 
+  // In long slots a batch, or a query, need not wake the thread that votes: it can wait this long for a vote or
+  // a sync to do so. See journal/the-voting-threads-turns.md.
+  std::chrono::milliseconds longest_nap() const;
+
   // Asks for batches that are missing. All that a replica does here while it does not vote.
   Time fill_gaps();
   // Logs and authenticates what the writers have sent.
   Time poll();
 
  private:
-  Lane& lane_of(LaneId id) { return lanes_.try_emplace(id, Tip{id}).first->second; }
+  Lane& lane_of(LaneId id);
   auto lanes_of(Seat seat) {
     return std::ranges::subrange(lanes_.lower_bound({seat}), lanes_.upper_bound({seat, 255})) |
            std::views::values;
@@ -94,6 +100,10 @@ class Lanes {
   Time young_until_;
   Time last_logged_at_;
   bool is_full_ = false;
+  u64 version_ = 1;
+  u64 version_without_gaps_ = 0;
+  u64 version_polled_ = 0;
+  Time poll_due_;  // while that version lasts
 };
 
 }  // namespace keelhold

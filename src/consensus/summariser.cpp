@@ -38,8 +38,9 @@ void Summariser::flush() {
 }
 
 // This is asked in every turn, so it copies nothing, and looks at no batch that it has seen ready before.
-bool Summariser::may_have_news() const {
-  return std::ranges::any_of(lanes_.all(), [&](const auto& entry) {
+bool Summariser::may_have_news() {
+  if (lanes_.version() == version_without_news_) return false;
+  const bool has_news = std::ranges::any_of(lanes_.all(), [&](const auto& entry) {
     const auto& [id, lane] = entry;
     const auto pending = lane.pending();
     const auto unlisted = std::ranges::find_if(
@@ -47,6 +48,8 @@ bool Summariser::may_have_news() const {
     const BatchId end{lane.run(), lane.base().number + lane.chain().size() - (pending.end() - unlisted)};
     return end > lane.executed().id() && end > tip_in(listed_, id).id();
   });
+  if (!has_news) version_without_news_ = lanes_.version();
+  return has_news;
 }
 
 std::vector<LaneAck> Summariser::list_lanes() const {

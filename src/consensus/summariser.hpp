@@ -18,14 +18,15 @@ class Summariser {
   void flush();
 
  private:
-  bool may_have_news() const;
+  bool may_have_news();
   std::vector<LaneAck> list_lanes() const;
   Time summarise(Seat leader);
 
   const Context& context_;
   SummaryTable& summaries_;
   const Lanes& lanes_;
-  Tips listed_;  // the ends of the lanes in the summaries so far
+  Tips listed_;                   // the ends of the lanes in the summaries so far
+  u64 version_without_news_ = 0;  // of the lanes
   u64 serial_ = 0;
   Time signed_at_;
   SharedSummary newest_;

@@ -438,7 +438,7 @@ class Carrier {
   }
 
   void tell_logic() {
-    if (std::exchange(untold_, 0) > 0) logic_.post(while_alive(&Carrier::deliver));
+    if (std::exchange(untold_, 0) > 0) logic_.post_unhurried(while_alive(&Carrier::deliver));
   }
 
   void release(Id id) {

@@ -18,7 +18,7 @@ class EventLoop {
   EventLoop();
   ~EventLoop();
 
-  // Until stop(). `poll` is called at the start, in every turn, and no later than the time that it returns.
+  // Until stop(). `poll` is called at the start, after any event, and no later than the time that it returns.
   // The loop may be run again afterwards.
   void run(const std::function<Time()>& poll = {});
 
@@ -39,6 +39,10 @@ class EventLoop {
   // A handler has left input unread, so the next look comes after the least turn, whatever the slots.
   void note_backlog();
 
+  // For a busy loop, which other events wake often enough. While this is above zero, post_unhurried() does not
+  // wake the loop, which then sleeps no longer than this. Only for run().
+  void set_longest_nap(std::chrono::milliseconds longest);
+
   // Runs `task` before the next call of poll, once the events that are ready have been handled.
   void before_poll(std::function<void()> task);
   // Runs `task` at the end of this turn. That is how many sends become one write.
@@ -47,6 +51,8 @@ class EventLoop {
   // Any thread may call these. Posted tasks run in order.
   Time now();
   void post(std::function<void()> task);
+  // For a task that may wait for the end of a nap. It keeps its place among the others.
+  void post_unhurried(std::function<void()> task);
   // At the end of this turn; from another thread, once what was posted before has run.
   void stop();
 

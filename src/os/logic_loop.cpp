@@ -3,9 +3,25 @@
 #include "os/random.hpp"
 
 namespace keelhold {
+namespace {
+
+thread_local Time time_of_poll = never;
+
+}  // namespace
 
 LogicLoop::LogicLoop(LogSource source, std::size_t compute_threads)
     : logger_(std::move(source)), compute_("compute", Priority::normal, compute_threads) {}
+
+Time LogicLoop::now() {
+  return time_of_poll != never ? time_of_poll : EventLoop::now();
+}
+
+Time LogicLoop::poll_at_one_time(const std::function<Time()>& poll) {
+  time_of_poll = EventLoop::now();
+  const Time wake = poll();
+  time_of_poll = never;
+  return wake;
+}
 
 u64 LogicLoop::random() {
   if (random_words_left_ == 0) {
@@ -33,10 +49,11 @@ void LogicLoop::start_bulk_write() {
 }
 
 void LogicLoop::start(Queue queue, Job job) {
-  pool_of(queue).submit([this, work = std::move(job.work), done = std::move(job.done)]() mutable {
+  const bool is_unhurried = queue == Queue::compute || queue == Queue::bulk_read;
+  pool_of(queue).submit([this, is_unhurried, work = std::move(job.work), done = std::move(job.done)]() mutable {
     work();
     work = nullptr;  // what it captured is freed here, and before `done` can look
-    if (done) post(std::move(done));
+    if (done) is_unhurried ? post_unhurried(std::move(done)) : post(std::move(done));
   });
 }
 

@@ -99,6 +99,20 @@ TEST_F(Slots, DoubleAtDoorsAndReplicasWhileTheJournalGrowsFastButGiveTheLeaderNo
   EXPECT_EQ(batch_gap(), gap);
 }
 
+TEST_F(Slots, AllowNapsOnlyWhileTheyAreLongAndNoSignatureIsBeingChecked) {
+  const Lanes& lanes = ordering->lanes();
+  set_delay(5ms);
+  grow_journal(30'000, 3s);
+  EXPECT_EQ(lanes.longest_nap(), 0ms);
+  set_delay(20ms);
+  grow_journal(120'000, 3s);
+  EXPECT_EQ(lanes.longest_nap(), 2ms);
+  ordering->lanes().on_proposed({send_batch(own_seat)}, {}, 0);
+  EXPECT_EQ(lanes.longest_nap(), 0ms);
+  settle();
+  EXPECT_EQ(lanes.longest_nap(), 2ms);
+}
+
 TEST_F(Slots, DoubleForCoalescedPaymentsButNoPayrollAndNoReads) {
   set_delay(5ms);
   const Duration slot = ordering->lanes().slots().length();
