@@ -3,13 +3,17 @@
 namespace keelhold {
 namespace {
 
+[[gnu::flatten]] bool read_gateway_request(codec::Reader& reader, GatewayRequest& request) {
+  u8 kind = 0;
+  return reader.read(kind) && reader.read(request);
+}
+
 // The codec would make the variant's contents anew, and with them two vectors.
 bool read_over(codec::Reader& reader, Request& request) {
   static_assert(std::is_same_v<std::variant_alternative_t<0, Request>, GatewayRequest>);
   auto* earlier = std::get_if<GatewayRequest>(&request);
   if (earlier == nullptr || reader.at_end() || reader.rest().front() != 0) return reader.read(request);
-  u8 kind = 0;
-  return reader.read(kind) && reader.read(*earlier);
+  return read_gateway_request(reader, *earlier);
 }
 
 }  // namespace
