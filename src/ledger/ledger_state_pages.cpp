@@ -198,15 +198,15 @@ Expected<> LedgerState::check_accounts() const {
   Amount unaccounted = counters_.money;
   Amount reserved = 0;
   for (u64 index = 0; index < accounts_.size(); ++index) {
-    const AccountId number = accounts_.numbers.number_of(index);
-    const AccountRow account = accounts_[number];
+    const auto number = [&] { return accounts_.numbers.number_of(index); };
+    const AccountRow account = accounts_.rows[index];
     if (account.balance > unaccounted) return failure("the balances add up to more than the money");
     unaccounted -= account.balance;
-    if (account.reserved > account.balance) return failure("account {} reserves more than it has", number);
+    if (account.reserved > account.balance) return failure("account {} reserves more than it has", number());
     reserved += account.reserved;
-    if (account.member >= members_.size()) return failure("account {} has no member", number);
+    if (account.member >= members_.size()) return failure("account {} has no member", number());
     if (account.newest_entry != no_position && account.newest_entry >= counters_.journal_size) {
-      return failure("account {} points past the end of the journal", number);
+      return failure("account {} points past the end of the journal", number());
     }
   }
   if (unaccounted != 0) return failure("the balances add up to less than the money");

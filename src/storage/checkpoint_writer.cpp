@@ -53,8 +53,9 @@ void CheckpointWriter::pack(Run run) {
   if (idle_packers_.empty()) idle_packers_.push_back(std::make_shared<PiecePacker>());
   const std::shared_ptr<PiecePacker> packer = idle_packers_.back();
   idle_packers_.pop_back();
+  const Queue queue = run.queue;
   runtime_.run(
-      Queue::compute,
+      queue,
       [packer, run = std::move(run), effort = terms_.effort] {
         return packer->pack(run.pieces, effort, run.digests);
       },

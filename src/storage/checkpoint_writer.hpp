@@ -28,7 +28,8 @@ class CheckpointWriter : public std::enable_shared_from_this<CheckpointWriter> {
   // For one job.
   struct Run {
     std::vector<Snapshot> pieces;
-    std::vector<Digest> digests;  // of each, if they are known
+    std::vector<Digest> digests;   // of each, if they are known
+    Queue queue = Queue::compute;  // which packs them
   };
 
   CheckpointWriter(Runtime& runtime, Files& files, Height height, const Terms& terms)

@@ -71,6 +71,20 @@ TEST_F(LargeCheckpoints, GetTheirNameOnlyAfterWhatWasQueuedForTheDiskBeforeThem)
   EXPECT_TRUE(has_segment);
 }
 
+TEST_F(LargeCheckpoints, LeaveTheUrgentThreadsToVotesWhileTheyKeepTheirPace) {
+  runtime.stall_compute(1h);
+  begin_writing(numbered_pages(42));
+  EXPECT_TRUE(scheduler.run_until([&] { return has_name(); }, 1min));
+}
+
+TEST_F(LargeCheckpoints, LeaveTheBackgroundOnceTheyLag) {
+  runtime.stall_bulk_read(10s);
+  begin_writing(numbered_pages(42));
+  settle(5s);
+  runtime.stall_bulk_read(1h);
+  EXPECT_TRUE(scheduler.run_until([&] { return has_name(); }, 1min));
+}
+
 TEST_F(LargeCheckpoints, HaltAndGetNoNameIfAWriteFailsOnce) {
   begin_writing(numbered_pages(20));
   disk.fail_after(7, [&] { scheduler.after(0us, [&] { disk.repair(); }); });
