@@ -15,6 +15,8 @@ constexpr std::size_t max_checks_running = 128;
 constexpr Duration least_patience = 50ms;
 // An honest source with a damaged disk also sends bad pieces, and may be the only one with the others.
 constexpr Duration rest_after_bad_piece = 500ms;
+// On a busy host replies are late because each step waits for a processor, and fewer requests would not help.
+constexpr int patiences_until_slow = 4;
 constexpr int patiences_until_lost = 10;
 // Turning to a newer checkpoint throws away nearly all that has come. This is less than fetching it took.
 constexpr Duration wait_per_fetched_piece = 1ms;
@@ -67,7 +69,7 @@ void StateTransfer::on_piece(PeerId from, Piece piece) {
   const u32 index = piece.index;
   const auto asked = source.asked.find(index);
   if (asked == source.asked.end() || asked->second == never) return;
-  if (process_.now() <= std::exchange(asked->second, never) + patience()) {
+  if (process_.now() <= std::exchange(asked->second, never) + patiences_until_slow * patience()) {
     source.extra_requests = std::min(source.extra_requests + 1, max_extra_requests);
   } else {
     source.extra_requests /= 2;
