@@ -84,8 +84,9 @@ class Meshes : public testing::Test {
   }
 
   static Bytes frame_of_a_piece(std::size_t bytes) {
-    return encode(
-        std::variant<PeerMessage, std::vector<Lease>>(RecoveryMessage{Piece{.bytes = Bytes(bytes)}}));
+    return encode_for(
+        std::variant<PeerMessage, std::vector<Lease>>(RecoveryMessage{Piece{.bytes = Bytes(bytes)}}),
+        this_release().versions.newest);
   }
 
   // Dials seat 0 by hand.
