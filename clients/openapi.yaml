@@ -1261,7 +1261,7 @@ components:
         hold: { $ref: "#/components/schemas/Number" }
         original: { $ref: "#/components/schemas/Number" }
         false_original: { $ref: "#/components/schemas/Number", description: "Its payer called this a return of that position, which does not agree. It is shown as a transfer." }
-        unchecked: { const: true, description: "A return or an answer whose original could not be read in time, or whose signer has made many false claims. Read that entry alone." }
+        unchecked: { const: true, description: "A return or an answer whose original could not be read in time, or whose signer has made many false claims; or a payment whose envelope key this gateway could not read. Read that entry alone." }
         creditor: { $ref: "#/components/schemas/Creditor" }
         debtor: { $ref: "#/components/schemas/Party" }
         envelope: { $ref: "#/components/schemas/Unreadable" }
@@ -1319,7 +1319,7 @@ components:
         hold: { $ref: "#/components/schemas/Number" }
         original: { $ref: "#/components/schemas/Number" }
         false_original: { $ref: "#/components/schemas/Number", description: "Its payer called this a return of that position, which does not agree. It is shown as a transfer." }
-        unchecked: { const: true, description: "A return or an answer whose original could not be read in time, or whose signer has made many false claims. Read that entry alone." }
+        unchecked: { const: true, description: "A return or an answer whose original could not be read in time, or whose signer has made many false claims; or a payment whose envelope key this gateway could not read. Read that entry alone." }
         creditor: { $ref: "#/components/schemas/Creditor" }
         debtor: { $ref: "#/components/schemas/Party" }
         envelope: { $ref: "#/components/schemas/Unreadable" }

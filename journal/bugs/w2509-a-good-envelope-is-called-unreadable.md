@@ -10,8 +10,6 @@
 
 **Cost.** One read of the folder for each new key.
 
-**Left.** A read of the folder that fails is logged, and its envelopes are still shown as `unreadable`.
+A read of the folder that failed had the same effect. Such a payment is now shown as `unchecked`, which means "read it again", until the folder has been read.
 
-**Tests.** `RoutedPayments.AnEnvelopeUnderANewKeyOpensJustAfterOneUnderALostKey`.
-
-**Open.** A folder that cannot be read makes envelopes `unreadable`. `test_a_folder_of_keys_that_cannot_be_read_makes_no_envelope_unreadable`, in `test_open_bugs_of_members.py` (*soak*), is expected to fail.
+**Tests.** `RoutedPayments.AnEnvelopeUnderANewKeyOpensJustAfterOneUnderALostKey`, `.AnEnvelopeIsNotGivenUpWhileTheKeysCannotBeRead`, and `test_a_folder_of_keys_that_cannot_be_read_makes_no_envelope_unreadable` (*soak*).

@@ -6,8 +6,10 @@
 
 **Cause.** `MemberDirectory::find` seals for a listing that is up to 60 s old, and reads it again only in the background. The ledger then finds the former holder's envelope key.
 
-**Proposed rule.** Wait for the read once the listing is older than `refresh_interval`, and have the guide leave that time between the two listings.
+**Fix.** No listing older than 10 s is used, and the guide has operators leave a number unlisted for that long. A payment in those 10 s is declined rightly, since no member has the number.
 
-**Open: not tried yet.**
+**Left.** The ledger does not enforce the wait. Without it, the same can happen for up to 10 s.
 
-**Test.** `test_a_routing_number_that_was_passed_on_can_be_paid`, in `test_open_bugs_of_members.py` (*soak*), is expected to fail.
+**Cost.** A payment by routing number after 10 s without one waits for a read, where it did after 60 s. So do all while reads take over 5 s.
+
+**Tests.** `RoutedPayments.ARoutingNumberThatWasUnlistedForTenSecondsIsSealedForItsNewHolder`, and `test_a_routing_number_that_was_passed_on_can_be_paid` (*soak*).

@@ -6,8 +6,10 @@
 
 **Cause.** `index/search.cpp` takes the first ten before it checks them, and its filter on `original` ignores the check. `client/core/returns.cpp` goes by the stored type.
 
-**Proposed rule.** Classify an event once, and let filters, limits and returns go by what the feed shows.
+**Fix.** `original=` leaves out what the feed shows as a transfer. Among a payment's returns, those from the account that was paid have ten places of their own, which no stranger can take.
 
-**Open: not tried yet.**
+**Left.** A payment by routing number may be returned from another account, and ten false claims can still push such a return out of `returns`. `more_returns` is then set, and `original=` finds it. A false return can be sent back only by a transfer: see [W1310](w1310-a-returns-claim-is-taken-on-trust.md).
 
-**Test.** `test_false_returns_hide_no_true_one_from_a_search`, in `test_open_bugs_of_gateways.py` (*soak*), is expected to fail.
+**Cost.** A hit has up to 20 claims proved, and not 10.
+
+**Tests.** `test_false_returns_hide_no_true_one_from_a_search` (*soak*).

@@ -65,17 +65,19 @@ EnvelopeKeys::Load LocalGateways::envelope_keys(Runtime& runtime) const {
     const auto warn = [&](const std::string& why) {
       if (warned.insert(why).second) runtime.warn("an envelope key may be missing: {}", why);
     };
-    std::vector<SigningKey> keys;
+    EnvelopeKeys::Loaded loaded;
     std::error_code error;
     for (std::filesystem::directory_iterator file(directory, error), end; !error && file != end; file.increment(error)) {
       if (const auto key = load_key(file->path())) {
-        keys.push_back(*key);
+        loaded.keys.push_back(*key);
       } else {
         warn(key.error().message);
+        if (std::error_code unknown; key.error().unreadable && !file->is_directory(unknown)) loaded.may_lack_some = true;
       }
     }
     if (error) warn(fmt::format("cannot read {}: {}", directory.string(), error.message()));
-    return keys;
+    if (error && error != std::errc::no_such_file_or_directory) loaded.may_lack_some = true;
+    return loaded;
   };
 }
 

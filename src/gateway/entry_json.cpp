@@ -53,8 +53,10 @@ void add_texts(JsonObject& json, const MakePayment& payment) {
   add_text(json, "remittance", payment.remittance);
 }
 
-void add_opened(JsonObject& json, const MakePayment& payment, const std::optional<Parties>& parties) {
-  if (!parties && !payment.envelope.empty()) json.emplace("envelope", "unreadable");
+void add_opened(JsonObject& json, const MakePayment& payment, const std::optional<Parties>& parties,
+                bool may_open_later = false) {
+  if (!parties && may_open_later) json.emplace("unchecked", true);
+  if (!parties && !may_open_later && !payment.envelope.empty()) json.emplace("envelope", "unreadable");
   if (!parties) return;
   const auto add_party = [](JsonObject& object, const Party& party) {
     add_text(object, "account", party.account);
@@ -363,7 +365,7 @@ void add_notes(JsonObject& json, Position position, const EntryNotes& notes) {
   if (const auto found = notes.payments.find(position); found != notes.payments.end()) {
     if (const auto& payment = found->second) {
       add_texts(json, payment->sent);
-      add_opened(json, payment->sent, payment->parties);
+      add_opened(json, payment->sent, payment->parties, payment->may_open_later);
     } else {
       json.emplace("unchecked", true);
     }

@@ -68,6 +68,11 @@ Expected<EventRange> scan_open_holds(const EventIndex& index, const EventRange& 
   return rest;
 }
 
+bool is_false_claim(const PageEntry& event, const EntryNotes& notes) {
+  const auto doubt = notes.doubts.find(event.position);
+  return doubt != notes.doubts.end() && doubt->second == ReturnDoubt::false_claim;
+}
+
 // The events of one page: the hits, and then what followed them.
 class Gathering {
  public:
@@ -100,13 +105,17 @@ class Gathering {
   // `proved` has one entry for each of events(). A return that does not agree with its original is none.
   FoundEvents::Hit hit(std::size_t place, std::span<const PageEntry> proved, const EntryNotes& notes) const {
     const Sequels& sequels = hits_[place];
-    FoundEvents::Hit hit{.event = proved[place], .has_more_returns = sequels.has_more_returns};
+    FoundEvents::Hit hit{.event = proved[place]};
     if (sequels.end) hit.end = proved[*sequels.end];
     for (const std::size_t back : sequels.returns) {
-      const auto doubt = notes.doubts.find(proved[back].position);
-      if (doubt == notes.doubts.end() || doubt->second != ReturnDoubt::false_claim)
-        hit.returns.push_back(proved[back]);
+      if (!is_false_claim(proved[back], notes)) hit.returns.push_back(proved[back]);
     }
+    // Only a payment by routing number can be returned from another account.
+    const bool is_routed = notes.payments.contains(hit.end.value_or(hit.event).position);
+    hit.has_more_returns = sequels.from_its_account > max_returns_per_hit ||
+                           (is_routed && sequels.from_elsewhere > max_returns_per_hit) ||
+                           hit.returns.size() > max_returns_per_hit;
+    hit.returns.resize(std::min(hit.returns.size(), max_returns_per_hit));
     return hit;
   }
   std::size_t hits() const { return hits_.size(); }
@@ -116,7 +125,9 @@ class Gathering {
   struct Sequels {
     std::optional<std::size_t> end;
     std::vector<std::size_t> returns;
-    bool has_more_returns = false;
+    // Claimed returns, by whence they came. Each kind has its own room, so that a stranger's hide none.
+    std::size_t from_its_account = 0;
+    std::size_t from_elsewhere = 0;
   };
   // Hits, by the position that their sequels name.
   using Subjects = std::multimap<Position, Sequels*>;
@@ -139,9 +150,12 @@ class Gathering {
       if (paid.moves_money) payments.emplace(paid.position, &hits_[place]);
     }
     return find_sequels(IndexField::original, payments, [&](Sequels& payment, const IndexedEvent& back) {
-      if (!back.is_ok) return;
-      payment.has_more_returns = payment.returns.size() == max_returns_per_hit;
-      if (payment.has_more_returns) return;
+      const auto place = static_cast<std::size_t>(&payment - hits_.data());
+      const IndexedEvent& paid = events_[payment.end.value_or(place)];
+      if (!back.is_ok || back.credit != paid.debit) return;
+      if (++(back.debit == paid.credit ? payment.from_its_account : payment.from_elsewhere) >
+          max_returns_per_hit)
+        return;
       payment.returns.push_back(events_.size());
       events_.push_back(back);
     });
@@ -204,6 +218,7 @@ OrProblem<FoundEvents> answer(const Inquiry& inquiry, const Search& search) {
                     .complete_to = inquiry.now.sequence,
                     .feed_began = inquiry.feed_began};
   for (std::size_t place = 0; place < gathering.hits(); ++place) {
+    if (search.filter.original && is_false_claim((*proved)[place], found.notes)) continue;
     if (has_texts(search.filter, (*proved)[place], found))
       found.hits.push_back(gathering.hit(place, *proved, found.notes));
   }

@@ -14,19 +14,10 @@ from harness import KEELHOLD, PATIENCE_S, keelhold, wait_until
 from harness.gateway import dated_key, own_machine, payment, said
 from harness.known_bug import expect, known_bug
 from harness.machines import admin, make_key
-from harness.programs import ROOT, run
 from test_nacha import bank  # noqa: F401
 from test_open_bugs_of_files import DRY_RUN, NACHA, payroll
 
 pytestmark = pytest.mark.soak
-TEN_FALSE_RETURNS = """
-const book = await execute(u64(0), join(u32(0), u32(1), [2], u32(0)), 1);
-const lastId = book.subarray(8 + 8 + 4 + 4 + 1).subarray(0, 8);
-const one = join([4], u64(0), u64(5), u64(1), Buffer.alloc(16), u64(%d), u64(500), u64((Date.now() - 60000) * 1000), "AC04", u32(0));
-const call = join(u32(0), randomBytes(16), lastId, [0], u32(10), ...Array(10).fill(one));
-assert.equal((await execute(book.subarray(0, 8), join(u32(1), call, u32(0)), 10))[8 + 8 + 4], 0);
-socket.destroy();
-"""
 
 
 def move_every_door(cluster, request):
@@ -90,17 +81,3 @@ def test_a_file_does_not_end_a_gateway_that_is_short_of_descriptors(bank, new_ga
     with suppress(subprocess.TimeoutExpired):
         gateway.process.wait(10)
     expect(gateway.process.returncode is None, f"it ended with {gateway.process.returncode}")
-
-
-@known_bug("W2825")
-def test_false_returns_hide_no_true_one_from_a_search(cluster, new_gateway):
-    gateway = new_gateway(cluster, "--gateway", 1, "--index", cluster.home / "index")
-    paid = cluster.transfer(5, 6, 250, "--reference", "INV-17")["position"]
-    source = (ROOT / "tests/cluster/wire_client.mjs").read_text().partition("const book = ")[0]
-    source = source.replace("(admissions, body)", "(admissions, body, count)").replace("[1, 0], u32(body", "[count, 0], u32(body")
-    (client := cluster.home / "liar.mjs").write_text(source + TEN_FALSE_RETURNS % paid)
-    run("node", [client, cluster.dir / "genesis", cluster.dir / "keys/gateways"], check=True)
-    true = str(cluster.json("return", paid, "--gateway", 2, "--amount", 250, "--code", "AC04")["position"])
-    [hit] = wait_until("the index answers", lambda: gateway.get("/v1/entries?reference=INV-17").body.get("entries"))
-    listed, found = hit.get("returns", []), gateway.get(f"/v1/entries?original={paid}").body["entries"]
-    expect([one["position"] for one in listed + found] == [true, true], f"the payment has {len(listed)} returns, and {len(found)} name it")

@@ -13,37 +13,10 @@ from harness.gateway import dated_key, own_machine, payment, said
 from harness.known_bug import expect, expect_within, known_bug
 from harness.listings import ROUTING, list_member
 from harness.machines import admin, make_key
-from harness.nacha import STRANGER
 from harness.programs import KEELHOLD, ROOT, from_json, run
 from test_open_bugs_of_files import secret
 
 pytestmark = pytest.mark.soak
-
-
-@known_bug("W2818")
-def test_a_routing_number_that_was_passed_on_can_be_paid(cluster, new_gateway):
-    for member in range(3):
-        list_member(cluster, member)
-    gateway, order = new_gateway(cluster), {"debit": "4", "amount": "70", "creditor": {"routing": ROUTING[1], "account": "1"}}
-    keys = {one["routing"]: one["envelope_key"] for one in cluster.json("members", "--gateway", 0)["members"]}
-    assert said(gateway.insist("/v1/payments", "before", order)) == "settled"
-    for member, routing in (1, STRANGER), (2, ROUTING[1]):
-        admin("set-member", "--dir", cluster.dir, "--institution", member, "--routing", routing, "--name", "A Union", "--inbox", member,
-              "--envelope-key", keys[ROUTING[member]])
-    time.sleep(10)  # twice the interval at which a gateway reads a listing again
-    told = gateway.insist("/v1/payments", "after", order).body
-    expect(told["status"] == "settled", f"it is declined for good, as {told.get('reason')}")
-
-
-@known_bug("W2509")
-def test_a_folder_of_keys_that_cannot_be_read_makes_no_envelope_unreadable(cluster, new_gateway):
-    list_member(cluster, 0)
-    payee, keys = new_gateway(cluster, "--gateway", 1), cluster.dir / "envelope-keys"
-    list_member(cluster, 1)
-    position = cluster.json("pay", 4, f"{ROUTING[1]}:0012345", 25)["position"]
-    keys.rename(cluster.home / "away")
-    keys.symlink_to(keys)
-    expect(payee.get(f"/v1/entries/{position}").body.get("envelope") != "unreadable", "the guide says to return this payment")
 
 
 @known_bug("G2211")

@@ -106,7 +106,14 @@ void EnvelopeKeys::look_for(std::initializer_list<PublicKey> keys) {
   missed_.insert(keys);
   if (missed_.size() == known && runtime_.now() < next_load_) return;
   next_load_ = runtime_.now() + load_interval;
-  for (const SigningKey& key : load_()) held_.emplace(key.public_key(), key);
+  const Loaded loaded = load_();
+  for (const SigningKey& key : loaded.keys) held_.emplace(key.public_key(), key);
+  may_lack_some_ = loaded.may_lack_some;
+}
+
+bool EnvelopeKeys::may_open_later(const Envelope& envelope) const {
+  return may_lack_some_ && envelope.size() > overhead && !held_.contains(payer_key_of(envelope)) &&
+         !held_.contains(payee_key_of(envelope));
 }
 
 const Digest* EnvelopeKeys::secret_of(const PublicKey& payer_key, const PublicKey& payee_key) {

@@ -39,7 +39,11 @@ bool is_envelope_key(const PublicKey& key);
 // The envelope keys that a gateway holds: its member's present one, and those that it had.
 class EnvelopeKeys {
  public:
-  using Load = std::function<std::vector<SigningKey>()>;
+  struct Loaded {
+    std::vector<SigningKey> keys;
+    bool may_lack_some = false;  // a read has failed
+  };
+  using Load = std::function<Loaded()>;
 
   // `load` runs when a key is first missed, and then at most once a second. So a new key needs no restart.
   EnvelopeKeys(Runtime& runtime, const Digest& ledger, Load load)
@@ -59,6 +63,8 @@ class EnvelopeKeys {
   // The envelope is untrusted. It opens only as part of a payment of that payer, from the account, to the
   // routing number and of the amount for which it was sealed.
   std::optional<Parties> open(MemberId payer, const MakePayment& payment);
+  // For one that did not open: its key may be among those that could not be read.
+  bool may_open_later(const Envelope& envelope) const;
 
  private:
   // Null unless one of the two is held.
@@ -70,6 +76,7 @@ class EnvelopeKeys {
   Load load_;
   Time next_load_ = Time::min();
   std::map<PublicKey, SigningKey> held_;
+  bool may_lack_some_ = false;
   std::set<PublicKey> missed_;
   std::map<std::pair<PublicKey, PublicKey>, Digest> secrets_;  // agreeing on one takes 0.1 ms
 };

@@ -11,8 +11,9 @@ class MemberDirectory {
  public:
   // While it is in use, one read this often shows whether anything has changed.
   static constexpr Duration refresh_interval = 5s;
-  // Nothing older is used, so nothing is sealed for a key later than this after it was replaced.
-  static constexpr Duration max_age = 60s;
+  // Nothing older is used, so nothing is sealed for a key later than this after it was replaced, or for a
+  // routing number's former holder. Operators leave a number unlisted for this long when they pass it on.
+  static constexpr Duration max_age = 2 * refresh_interval;
 
   MemberDirectory(Runtime& runtime, Gateway& gateway) : runtime_(runtime), gateway_(gateway) {}
   MemberDirectory(const MemberDirectory&) = delete;

@@ -113,6 +113,7 @@ std::optional<EntryNotes::Payment> Payments::payment_in(Position position, const
   if (!sent) return std::nullopt;
   EntryNotes::Payment payment{std::move(*sent)};
   payment.parties = keys_.open(entry.first_member.value_or(0), payment.sent);
+  payment.may_open_later = !payment.parties && keys_.may_open_later(payment.sent.envelope);
   if (entry.type() == EntryType::hold && entry.verdict == Verdict::ok && payment.parties) {
     recent_offers_.emplace(position, payment);
     if (recent_offers_.size() > max_recent_offers) {

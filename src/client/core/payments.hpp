@@ -18,6 +18,7 @@ struct EntryNotes {
   struct Payment {
     MakePayment sent;
     std::optional<Parties> parties;  // nothing if the envelope does not open
+    bool may_open_later = false;     // the gateway could not read all its keys
   };
 
   ReturnDoubts doubts;

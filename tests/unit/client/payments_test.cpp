@@ -26,7 +26,7 @@ class RoutedPayments : public OneGateway {
   // As a process that has read nothing yet.
   void restart_payments() {
     all_.emplace_back(gateway().runtime, *gateway(), service.cluster().ledger_id(),
-                      [this] { return keys[0]; });
+                      [this] { return EnvelopeKeys::Loaded{keys[0]}; });
   }
   Payments& payments() { return all_.back(); }
 
@@ -51,7 +51,8 @@ class RoutedPayments : public OneGateway {
   }
 
   EnvelopeKeys keys_of(MemberId member) {
-    return {gateway().runtime, service.cluster().ledger_id(), [this, member] { return keys[member]; }};
+    return {gateway().runtime, service.cluster().ledger_id(),
+            [this, member] { return EnvelopeKeys::Loaded{keys[member]}; }};
   }
 
   std::array<std::vector<SigningKey>, 3> keys;
@@ -145,6 +146,32 @@ TEST_F(RoutedPayments, NothingIsSealedForAKeyThatWasReplacedAMinuteAgo) {
   run_for(MemberDirectory::max_age);
   give_new_key(1);
   EXPECT_EQ(payee_key_of(sealed(order()).envelope), keys[1].back().public_key());
+}
+
+TEST_F(RoutedPayments, ARoutingNumberThatWasUnlistedForTenSecondsIsSealedForItsNewHolder) {
+  sealed(order());
+  operate(ListMember{1, {11000015, "Member", 1, keys[1].back().public_key()}});
+  run_for(10s);
+  const PublicKey heirs = keys[0].back().public_key();
+  operate(ListMember{0, {routing[1], "Heir", 0, heirs}});
+  run_for(1s);
+  EXPECT_EQ(payee_key_of(sealed(order()).envelope), heirs);
+}
+
+TEST_F(RoutedPayments, AnEnvelopeIsNotGivenUpWhileTheKeysCannotBeRead) {
+  const MakePayment payment = sealed(order());
+  EnvelopeKeys::Loaded folder{.may_lack_some = true};
+  EnvelopeKeys payees(gateway().runtime, service.cluster().ledger_id(), [&] { return folder; });
+  EXPECT_FALSE(payees.open(0, payment));
+  EXPECT_TRUE(payees.may_open_later(payment.envelope));
+  folder = {};
+  run_for(2s);
+  EXPECT_FALSE(payees.open(0, payment));
+  EXPECT_FALSE(payees.may_open_later(payment.envelope));
+  folder = {keys[1], true};
+  run_for(2s);
+  EXPECT_FALSE(payees.open(1, payment)) << "it is not that payer's";
+  EXPECT_FALSE(payees.may_open_later(payment.envelope));
 }
 
 TEST_F(RoutedPayments, EachOfferIsToldItsOwnEndFromTheFeed) {
