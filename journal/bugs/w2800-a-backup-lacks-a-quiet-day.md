@@ -7,8 +7,11 @@ The guide's remedy is `checkpoint_period`. A recovery in place drops that from e
 
 **Cause.** A store gets only full segments, and one checkpoint a day. `recover` writes each `agent.toml` anew from the plan (`cluster/deploy.cpp`).
 
-**Proposed rule.** Every few seconds, a vault stores the open segment's new entries as a small object that ends with a whole call. That also ends the loss of a batch that the last segment cuts, and the need for the setting.
+**Fix.** When no segment has been sealed for 20 s, a vault stores the new entries of the journal's tail, and a restore takes them. [The decision](../storing-the-journals-tail.md) has the options.
+A recovery that writes the hosts' files itself keeps `checkpoint_period` and `max_store_rate`. Other settings are still to be repeated, as the guide says.
 
-**Open: not tried yet.**
+**Left.** A copy that fails is logged, and raises no alarm. A seat whose replica is down stores no tail.
 
-**Tests.** `test_a_default_backup_has_a_payment_a_minute_later` and `test_a_recovery_in_place_keeps_checkpoint_period_or_says_so`, in `test_open_bugs_of_recovery.py` (*soak*), are expected to fail.
+**Cost.** Nothing above 3,300 entries a second. Below that, each entry is stored twice, in up to 4,320 objects a day. Seats copy at different moments, so a restore more often asks for the seat that is furthest.
+
+**Tests.** `StoredTails.*`, `RestoredTails.*`, and `test_quiet_backups.py` (*soak*).

@@ -9,6 +9,7 @@ A member that has posted a lost window's NACHA file gets another file under that
 
 **Proposed rule.** Let windows leap, so that an export names one closing. Add an order that credits what was paid for lost windows to the open one, before the ledger is opened. The first test must then give that order.
 
-**Open: not tried yet.**
+**Open: not tried yet.** Since [W2800](w2800-a-backup-lacks-a-quiet-day.md), it takes a window that was closed in the last minute, or a restore from an older copy.
+A leap alone is not enough: the payments that survived in the open window come again in the file of its new number, so a member must still compare the two.
 
 **Tests.** `test_payments_of_two_lost_windows_can_be_repeated_under_the_cap` and `test_a_posted_windows_number_never_names_another_file`, in `test_open_bugs_of_recovery.py` (*soak*), are expected to fail.

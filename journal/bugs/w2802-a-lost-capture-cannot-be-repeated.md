@@ -8,6 +8,8 @@
 
 **Proposed rule.** Opening a recovered ledger gives each open hold and offer a grace. That saves lost acceptances too.
 
-**Open: not tried yet.**
+**Open: not tried yet.** Since [W2800](w2800-a-backup-lacks-a-quiet-day.md), it takes a capture in the last minute, or a restore from an older copy.
+The grace has a price. The ledger cannot tell a lost capture from a late one, so any hold could be captured after the time that its payer was told, and a lost expiry would leave money reserved that the payer has spent.
+A `set_time` entry at the opening would need no new rule from version 3 on, but gives each hold only the time that it had left.
 
 **Test.** `test_a_lost_capture_can_be_repeated_though_its_hold_ran_out_in_the_outage`, in `test_open_bugs_of_recovery.py` (*soak*), is expected to fail.

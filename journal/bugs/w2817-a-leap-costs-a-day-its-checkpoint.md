@@ -6,8 +6,9 @@
 
 **Cause.** `history/checkpoint_checker.cpp` counts a whole checkpoint under the day's name, unless the day before has a higher one. After a leap of exactly one period it has none.
 
-**Proposed rule.** A period has its checkpoint only if that is as high as the replicas' `min_height_with_entries_before`. The limit of four attempts must stay.
+**Fix.** A checker that sees a checkpoint whose period has yet to come marks it, with an object in the store. A marked one does not count for its period. The comparison with the period before is gone.
+The first proposal, to ask the replicas how high the period's checkpoint must be, fails: they know that only until their next checkpoint, and every later vault must judge alike.
 
-**Open: not tried yet.**
+**Cost.** A vault host whose clock is a period behind has a good checkpoint stored twice.
 
-**Test.** `test_a_leap_of_a_day_costs_no_later_day_its_checkpoint`, in `test_open_bugs_of_clocks.py` (*soak*), is expected to fail.
+**Tests.** `StoredCheckpoints.NorDoesOneFromALeapOfOnePeriod`, and `test_a_leap_of_a_day_costs_no_later_day_its_checkpoint` (*soak*).

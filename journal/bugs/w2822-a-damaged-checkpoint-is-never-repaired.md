@@ -6,8 +6,9 @@
 
 **Cause.** The scrub reads only the journal's objects. A checkpoint's pieces are read once, as they are stored.
 
-**Proposed rule.** Scrub the newest checkpoint too, and store another if it is damaged.
+**Fix.** Each time that its vault asks whether a checkpoint is wanted, the checker reads two objects of this period's back. If one is damaged or gone, it wants another. Writing an object whose copies are damaged now adds a copy, so the same checkpoint can be stored again.
+The limit of four checkpoints in a period stays. Beyond it, `checkpoint_late` reports the lack.
 
-**Open: not tried yet.**
+**Cost.** Up to 1 MiB is read and hashed every 3 s, at a lowered priority. A bucket gets six more requests in that time.
 
-**Test.** `test_a_damaged_checkpoint_is_repaired_or_reported`, in `test_open_bugs_of_recovery.py` (*soak*), is expected to fail.
+**Tests.** `StoredCheckpoints.OneThatIsDamagedOrGoneIsWantedAgainAndRepaired`, `.AFailedReadIsNotDamage`, and `test_a_damaged_checkpoint_is_repaired` (*soak*).

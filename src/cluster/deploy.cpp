@@ -252,6 +252,21 @@ Expected<PlanKeys> keys_in(const Genesis& genesis, const ClusterPlan& plan, cons
   return keys;
 }
 
+// A recovery that writes the hosts' files itself keeps how often and how fast they store.
+Expected<> keep_store_settings(const WardenConfig& seat, const ClusterPlan& plan, const ClusterDirectory& lost,
+                               const ClusterDirectory& directory) {
+  for (std::size_t index = 0; index < seat.settings.hosts.size(); ++index) {
+    const PoolHost& host = seat.settings.hosts[index];
+    const auto earlier = load_agent_config(lost.agent_config(host.name));
+    if (host.role != Role::vault || !earlier) continue;
+    AgentConfig agent = first_agent_config(plan, seat, static_cast<HostId>(index), directory);
+    agent.checkpoint_period = earlier->checkpoint_period;
+    agent.max_store_rate = earlier->max_store_rate;
+    KEELHOLD_TRY(store_file(directory.agent_config(host.name), bytes_of(to_toml(agent)), Readers::everyone));
+  }
+  return {};
+}
+
 }  // namespace
 
 Expected<std::vector<WardenConfig>> configure_seats(const Cluster& cluster, const ClusterPlan& plan,
@@ -355,7 +370,10 @@ Expected<Motion> deploy(ClusterPlan plan, const std::optional<fs::path>& images,
   if (ancestor == nullptr)
     KEELHOLD_TRY(store_file(directory.gateway_public_keys(), encode(keys->gateways), Readers::everyone));
   if (!plan.keys) {
-    for (const WardenConfig& seat : *configs) KEELHOLD_TRY(write_seat(plan, seat, directory));
+    for (const WardenConfig& seat : *configs) {
+      KEELHOLD_TRY(write_seat(plan, seat, directory));
+      if (ancestor != nullptr) KEELHOLD_TRY(keep_store_settings(seat, plan, ancestor->directory, directory));
+    }
     if (!plan.one_machine) KEELHOLD_TRY(let_units_reach_homes(directory));
   }
   KEELHOLD_TRY(store_plan(plan, directory.plan()));

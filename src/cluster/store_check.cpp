@@ -120,6 +120,10 @@ Expected<Salvaged> verify_store(const Cluster& cluster, StoreReader& store, Salv
   orders.trusted = 0;
   auto salvaged = salvage(cluster, orders, [](const SealedSegment& /*segment*/) { return Expected<>{}; });
   if (!salvaged) return in_context("a restore from it alone, as seat 0's, would fail", salvaged.error());
+  if (salvaged->has_gap_in_tail) {
+    return failure("it has a GAP: entries from position {} on are missing or damaged, and it has later ones",
+                   salvaged->end_of_stores->position);
+  }
   return salvaged;
 }
 

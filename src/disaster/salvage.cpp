@@ -11,6 +11,7 @@
 #include "disaster/rival_segments.hpp"
 #include "disaster/stored_state.hpp"
 #include "disaster/surviving_history.hpp"
+#include "history/stored_tail.hpp"
 #include "storage/checkpoint_file.hpp"
 
 namespace keelhold {
@@ -208,6 +209,7 @@ class Salvager {
       KEELHOLD_TRY(taken);
       if (!*taken) break;
     }
+    if (orders_.trusted) KEELHOLD_TRY(take_stored_tail(*orders_.trusted));
     if (journal().size() < proved_.size) return contradiction("it ends too soon");
     return check_stored_checkpoints();
   }
@@ -262,7 +264,8 @@ class Salvager {
     }
     RecoveryTerms terms{static_cast<u8>(cluster_.f()), ledger->state().counters().version,
                         ledger->state().delegation(), std::move(holes_)};
-    return Salvaged{std::move(*ledger), descent, std::move(left_out), end, std::move(ahead), std::move(terms)};
+    return Salvaged{std::move(*ledger), descent, std::move(left_out), end, std::move(ahead), std::move(terms),
+                    has_gap_in_tail_};
   }
 
  private:
@@ -395,10 +398,30 @@ class Salvager {
     return take_segment(versions.begin()->second).map([] { return true; });
   }
 
+  // Like a later segment, it is only that seat's word.
+  Expected<> take_stored_tail(Seat seat) {
+    const auto tail = stored_tail(cluster_, stores_of(remains_, seat), reenactment_.size());
+    if (!tail) return in_context(fmt::format("the store of seat {}", seat), tail.error());
+    const TailPart& joined = tail->joined;
+    has_gap_in_tail_ = tail->furthest > joined.end;
+    if (has_gap_in_tail_ && orders_.refuse_damage) {
+      return failure(
+          "this would recover {} entries, and seat {} has stored {}, but some between are missing or damaged: copy "
+          "its store again, or trust another seat. Only to give them up, add --accept-damage",
+          joined.end, seat, tail->furthest);
+    }
+    if (joined.entries.empty()) return {};
+    used_trust_ = true;
+    KEELHOLD_TRY(take_entries(joined.entries));
+    if (!reenactment_.end_block() || journal().root() != joined.journal_root)
+      return contradiction("the trusted seat's last entries, in piece/1, do not follow from what goes before");
+    return {};
+  }
+
   // As with later segments, what f + 1 stores have is not given up unasked.
   Expected<> check_stored_checkpoints() {
     // Also those behind a segment that is lost, since --accept-lost-history would keep them.
-    auto ahead = stored_sizes(cluster_, remains_, trail_, true);
+    auto ahead = stored_sizes(cluster_, remains_, trail_, true, reenactment_.size());
     std::erase_if(ahead, [&](const auto& one) { return one.second && *one.second <= reenactment_.size(); });
     for (const auto& [seat, size] : ahead) {
       if (size) note_ahead(seat, *size);
@@ -417,7 +440,7 @@ class Salvager {
     for (const auto& one : ahead) KEELHOLD_TRY(one.second);
     const auto [seat, size] = *std::ranges::max_element(ahead, {}, [](const auto& one) { return *one.second; });
     return failure(
-        "this would recover {} entries, and the stores of seats {{{}}} have later checkpoints, seat {} with {}: name "
+        "this would recover {} entries, and the stores of seats {{{}}} have later checkpoints or entries, seat {} with {}: name "
         "no replica's disk and trust one of those seats, or leave them out with --ignore-seat. If a "
         "segment before those checkpoints is lost everywhere, add --accept-lost-history",
         reenactment_.size(), fmt::join(std::views::keys(ahead), ", "), seat, *size);
@@ -454,6 +477,7 @@ class Salvager {
   JournalPrefix proved_;
   bool used_trust_ = false;
   bool lacks_last_entry_ = false;
+  bool has_gap_in_tail_ = false;
   std::map<Seat, u64> stores_ahead_;
   std::vector<Hole> holes_;
   Stragglers stragglers_;

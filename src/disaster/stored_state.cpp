@@ -2,6 +2,7 @@
 
 #include "history/store_marks.hpp"
 #include "history/stored_history.hpp"
+#include "history/stored_tail.hpp"
 #include "history/watched_reader.hpp"
 
 namespace keelhold {
@@ -54,16 +55,57 @@ Expected<bool> any_has_pages(const OpenPages& pages, std::span<StoreReader* cons
   return found;
 }
 
+// The furthest end of a part that follows one of these sizes of the journal, in its segment. 0 without any.
+Expected<u64> tail_end(const Cluster& cluster, std::span<StoreReader* const> stores,
+                       const std::set<u64>& sizes) {
+  const auto is_ours = [&](const TailPart& part) { return part.cluster == cluster.id(); };
+  u64 end = 0;
+  u64 searched_to = 0;
+  for (const u64 size : sizes) {
+    const u64 through = size | (cluster.segment_entries() - 1);
+    if (std::exchange(searched_to, through) == through) continue;
+    for (StoreReader* store : stores) {
+      const auto last = last_tail_part(*store, std::max(size, end), through, is_ours);
+      KEELHOLD_TRY(last);
+      if (*last) end = (*last)->end;
+    }
+  }
+  return end;
+}
+
+Expected<std::optional<u64>> stored_size(const Cluster& cluster, const Remains& remains, Seat seat,
+                                         const Trail& trail, bool accepts_loss, u64 recovered) {
+  const auto stored = newest_stored_state(cluster, remains, seat,
+                                          trail.state ? trail.state->height() + 1 : Height{}, accepts_loss);
+  KEELHOLD_TRY(stored);
+  const u64 checkpointed = stored->state ? stored->state->ledger().journal().size() : 0;
+  const u64 known =
+      std::max({checkpointed, recovered, trail.state ? trail.state->ledger().journal().size() : 0});
+  u64 in_segments = known;
+  for (const auto& [range, disk] : remains.segments) {
+    if (disk.seat == seat) in_segments = std::max(in_segments, range.end * cluster.segment_entries());
+  }
+  return tail_end(cluster, stores_of(remains, seat), {known, in_segments}).map([&](u64 end) {
+    return end > 0 || stored->state ? std::optional(std::max(end, checkpointed)) : std::nullopt;
+  });
+}
+
 }  // namespace
+
+std::vector<StoreReader*> stores_of(const Remains& remains, Seat seat) {
+  std::vector<StoreReader*> stores;
+  for (const SurvivingDisk& disk : remains.object_holders) {
+    if (disk.seat == seat && disk.store != nullptr) stores.push_back(disk.store);
+  }
+  return stores;
+}
 
 Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat,
                                           Height min_height, bool accepts_loss) {
-  std::vector<StoreReader*> stores;
+  const std::vector<StoreReader*> stores = stores_of(remains, seat);
   SegmentNumber given_up = 0;
-  for (const SurvivingDisk& disk : remains.object_holders) {
-    if (disk.seat != seat || disk.store == nullptr) continue;
-    stores.push_back(disk.store);
-    const auto accepted = given_up_below(*disk.store);
+  for (StoreReader* store : stores) {
+    const auto accepted = given_up_below(*store);
     KEELHOLD_TRY(accepted);
     given_up = std::max(given_up, *accepted);
   }
@@ -90,13 +132,12 @@ Expected<StateMachine> restore_checkpoint(const Cluster& cluster, const RankedCh
 }
 
 std::map<Seat, Expected<u64>> stored_sizes(const Cluster& cluster, const Remains& remains, const Trail& trail,
-                                           bool accepts_loss) {
+                                           bool accepts_loss, u64 recovered) {
   std::map<Seat, Expected<u64>> sizes;
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
-    const auto stored = newest_stored_state(cluster, remains, seat,
-                                            trail.state ? trail.state->height() + 1 : Height{}, accepts_loss);
-    if (!stored) sizes[seat] = in_context(fmt::format("the store of seat {}", seat), stored.error());
-    if (stored && stored->state) sizes[seat] = stored->state->ledger().journal().size();
+    const auto size = stored_size(cluster, remains, seat, trail, accepts_loss, recovered);
+    if (!size) sizes[seat] = in_context(fmt::format("the store of seat {}", seat), size.error());
+    if (size && *size) sizes[seat] = **size;
   }
   return sizes;
 }

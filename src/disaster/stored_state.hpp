@@ -20,10 +20,11 @@ struct StoredState {
 Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat,
                                           Height min_height, bool accepts_loss = false);
 Expected<StateMachine> restore_checkpoint(const Cluster& cluster, const RankedCheckpoint& checkpoint);
-// How many entries that state has, for each seat whose stores have one from after the trail's.
-// A store that cannot be read may have one.
+// How many entries each seat's stores have, if more than the trail: in that state, or in a tail that follows
+// it, the trail's, the seat's segments, or `recovered` entries. A store that cannot be read may have more.
 std::map<Seat, Expected<u64>> stored_sizes(const Cluster& cluster, const Remains& remains, const Trail& trail,
-                                           bool accepts_loss = false);
+                                           bool accepts_loss = false, u64 recovered = 0);
+std::vector<StoreReader*> stores_of(const Remains& remains, Seat seat);
 
 // Or may have one, since a store cannot be listed.
 bool has_stored_checkpoint(const Remains& remains);

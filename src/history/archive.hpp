@@ -7,6 +7,7 @@
 #include "history/recent_segments.hpp"
 #include "history/segment_fetcher.hpp"
 #include "history/segment_server.hpp"
+#include "history/tail_server.hpp"
 #include "history/top_server.hpp"
 #include "ledger/ledger.hpp"
 #include "protocol/control_messages.hpp"
@@ -84,6 +85,7 @@ class Archive {
   SegmentServer server_;
   Announcer<ArchiveHoldings> announcer_;
   TopServer tops_;
+  TailServer tails_;
   HistorySearches searches_;
   JournalQueries queries_;
   Pace fetch_pace_;

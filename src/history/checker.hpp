@@ -4,6 +4,7 @@
 
 #include "history/checkpoint_checker.hpp"
 #include "history/stored_history.hpp"
+#include "history/tail_checker.hpp"
 #include "protocol/verifier.hpp"
 
 namespace keelhold {
@@ -51,6 +52,7 @@ class Intake {
   // To the checker.
   virtual OfferResult offer(const Offer& offer) = 0;
   virtual OfferResult offer_checkpoint(const CheckpointOffer& offer) = 0;
+  virtual OfferResult offer_tail(const TailOffer& offer) = 0;
   // To the writer itself, so that no entry's survival rests on the checker.
   virtual WriteResult sync(const ObjectName& name) = 0;
 };

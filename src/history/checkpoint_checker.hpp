@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <mutex>
+#include <set>
 
 #include "history/offer_result.hpp"
 #include "history/stored_checkpoint.hpp"
@@ -28,8 +29,9 @@ using CheckpointOffer = std::variant<IsCheckpointWanted, ManifestOffer, PieceOff
 inline constexpr Duration default_checkpoint_period = 24h;
 
 // The checker's part for checkpoints. It takes one in each period, and only if f + 1 seats vouch for it under
-// live leases. A hostile vault can make it store a few unfinished ones in a period, and nothing else. Any
-// thread may use it.
+// live leases. A hostile vault can make it store a few unfinished ones in a period, and nothing else. Each
+// question has it read a little of this period's back, and it wants another if that is damaged. Any thread
+// may use it.
 class CheckpointChecker {
  public:
   static constexpr std::size_t max_attempts = 4;
@@ -42,7 +44,8 @@ class CheckpointChecker {
 
  private:
   OfferResult state_of(u64 slot);
-  Expected<Height> height_before(u64 slot);
+  Expected<> mark_misdated(Time now);
+  void scrub(Time now);
   OfferResult admit_manifest(const ManifestOffer& offer, u64 slot, Time now);
   OfferResult admit_piece(ByteView bytes);
 
@@ -54,7 +57,10 @@ class CheckpointChecker {
   // Stays past its period's end until it has a checkpoint, since replicas may take longer than a period to
   // make one.
   u64 slot_ = std::numeric_limits<u64>::max();
-  std::optional<u64> finished_slot_;
+  std::optional<u64> marked_at_;  // the slot in which the later ones were last looked at
+  std::optional<StoredCheckpoint> finished_;
+  std::optional<ObjectId> damaged_;  // its manifest
+  std::optional<u64> next_scrubbed_;
   StoredCheckpoint admitted_;
   std::size_t next_piece_ = 0;
 };

@@ -16,8 +16,8 @@ enum class ObjectKind : u8 {
   page,        // the roots of a page's children, stored as soon as the page closes
   index,       // the same with rows, stored only once all its children are
   checkpoint,  // see stored_checkpoint.hpp
-  piece,
-  owner,  // see store_marks.hpp
+  piece,       // of one of those, or of the journal's tail: see stored_tail.hpp
+  owner,       // see store_marks.hpp
 };
 constexpr ObjectKind highest(ObjectKind /*kind*/) {
   return ObjectKind::owner;

@@ -12,8 +12,6 @@ namespace {
 
 // Part of the pieces' names.
 constexpr u64 numbers_per_slot = 1 << 20;
-// More than the largest manifest or piece.
-constexpr u64 max_plain_bytes = 4 * mib;
 // A broken checker can add any number.
 constexpr std::size_t max_tried = 16;
 
@@ -28,7 +26,7 @@ struct ClusterManifest {
   Manifest manifest;
 };
 
-Expected<Bytes> read_copy(const StoredCopy& copy, StoreReader& store) {
+Expected<Bytes> read_copy(const StoredCopy& copy, StoreReader& store, u64 max_plain_bytes) {
   const auto label = store.read(copy, 0, encoded_size(Label{})).and_then(decode<Label>);
   KEELHOLD_TRY(label);
   if (label->magic != Label{}.magic || label->packed_bytes > max_plain_bytes) return failure("it is damaged");
@@ -39,22 +37,9 @@ Expected<Bytes> read_copy(const StoredCopy& copy, StoreReader& store) {
   return std::move(*plain);
 }
 
-Expected<Bytes> read_object(const ObjectId& id, StoreReader& store) {
-  auto copies = store.copies(id);
-  KEELHOLD_TRY(copies);
-  copies->resize(std::min(copies->size(), max_tried));
-  Error worst{"it is not in the store"};
-  for (const StoredCopy& copy : *copies) {
-    auto plain = read_copy(copy, store);
-    if (plain) return plain;
-    if (!worst.unreadable) worst = plain.error();
-  }
-  return in_context(key_prefix(id), worst);
-}
-
 // Nothing if it is damaged.
 Expected<std::optional<ClusterManifest>> read_manifest(const ObjectId& id, StoreReader& store) {
-  auto stored = read_object(id, store).and_then(decode<ClusterManifest>);
+  auto stored = read_piece(id, store).and_then(decode<ClusterManifest>);
   if (is_unreadable(stored)) return tl::unexpected(stored.error());
   return stored ? std::optional(std::move(*stored)) : std::nullopt;
 }
@@ -116,24 +101,39 @@ WriteResult store_manifest(const Cluster& cluster, const StoredCheckpoint& check
   return store_piece(id, bytes, store);
 }
 
-WriteResult store_piece(const ObjectId& id, ByteView bytes, StoreWriter& store) {
+WriteResult store_piece(const ObjectId& id, ByteView bytes, StoreWriter& store, u32 copy) {
   Bytes packed;
   compress(bytes, packed);
   Bytes object = encode(Label{.packed_bytes = static_cast<u32>(packed.size())});
   object.insert(object.end(), packed.begin(), packed.end());
-  return store.create({id}, object);
+  return store.create({id, copy}, object);
 }
 
 WriteResult store_and_read_back(const ObjectId& id, ByteView bytes, StoreWriter& writer,
                                 StoreReader& reader) {
-  constexpr int max_attempts = 3;
-  for (int attempt = 1;; ++attempt) {
-    WriteResult written = store_piece(id, bytes, writer);
+  constexpr u32 max_attempts = 3;
+  for (u32 copy = 0, failures = 0;;) {
+    WriteResult written = store_piece(id, bytes, writer, copy);
     if (!written.is_stored()) return written;
-    const auto read = read_object(id, reader);
+    const auto read = read_piece(id, reader, std::max<u64>(bytes.size(), max_stored_piece_bytes));
     if (read) return written;
-    if (attempt == max_attempts) return {WriteResult::Status::failed, read.error().message};
+    const bool is_damaged = written.status == WriteResult::Status::exists && !is_unreadable(read);
+    if (is_damaged ? ++copy == max_tried : ++failures == max_attempts)
+      return {WriteResult::Status::failed, read.error().message};
   }
+}
+
+Expected<Bytes> read_piece(const ObjectId& id, StoreReader& store, u64 max_bytes) {
+  auto copies = store.copies(id);
+  KEELHOLD_TRY(copies);
+  copies->resize(std::min(copies->size(), max_tried));
+  Error worst{"it is not in the store"};
+  for (const StoredCopy& copy : *copies) {
+    auto plain = read_copy(copy, store, max_bytes);
+    if (plain) return plain;
+    if (!worst.unreadable) worst = plain.error();
+  }
+  return in_context(key_prefix(id), worst);
 }
 
 Expected<std::vector<u64>> checkpoint_slots(StoreReader& store) {
@@ -191,7 +191,7 @@ Expected<Snapshot> read_checkpoint(const StoredCheckpoint& checkpoint, StoreRead
   if (checkpoint.manifest.pieces.empty()) return failure("its manifest is damaged, or from a later release");
   Snapshot pages;
   for (std::size_t index = 0; index < checkpoint.manifest.pieces.size(); ++index) {
-    const auto run = read_object(checkpoint.piece(index), store).and_then(decode<Snapshot>);
+    const auto run = read_piece(checkpoint.piece(index), store).and_then(decode<Snapshot>);
     KEELHOLD_TRY(run);
     pages.insert(pages.end(), run->begin(), run->end());
   }

@@ -19,11 +19,17 @@ struct StoredCheckpoint {
 
 std::pair<ObjectId, Bytes> manifest_object(const Cluster& cluster, const StoredCheckpoint& checkpoint);
 WriteResult store_manifest(const Cluster& cluster, const StoredCheckpoint& checkpoint, StoreWriter& store);
-WriteResult store_piece(const ObjectId& id, ByteView bytes, StoreWriter& store);
-// Sends it again if it is not there, as when a proxy has answered for the service.
+WriteResult store_piece(const ObjectId& id, ByteView bytes, StoreWriter& store, u32 copy = 0);
+// Sends it again if it is not there, as when a proxy has answered for the service, and adds a copy if those
+// that were there are damaged.
 WriteResult store_and_read_back(const ObjectId& id, ByteView bytes, StoreWriter& writer, StoreReader& reader);
 
 // The store is untrusted. These block.
+
+// More than the largest manifest, or piece of a checkpoint.
+inline constexpr u64 max_stored_piece_bytes = 4 * mib;
+// The plain bytes of any intact copy.
+Expected<Bytes> read_piece(const ObjectId& id, StoreReader& store, u64 max_bytes = max_stored_piece_bytes);
 
 // Of any cluster, the latest first. A date is no order in the ledger: see rank_checkpoints().
 Expected<std::vector<u64>> checkpoint_slots(StoreReader& store);

@@ -24,6 +24,7 @@ Time CheckpointCopier::poll() {
     return next_step_;
   }
   offer(IsCheckpointWanted{}, [this](const OfferResult& result) {
+    if (has_checkpoint_ && !result.cause.empty()) runtime_.warn("{}", result.cause);
     has_checkpoint_ = result.status == Status::stored;
     if (result.status == Status::refused) return give_up(result.cause);
     result.status == Status::wanted ? collect(result.wanted_since) : pause(asking_gap);

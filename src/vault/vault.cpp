@@ -45,6 +45,7 @@ Vault::Vault(const Cluster& cluster, Seat seat, const VaultDuties& duties, Runti
       prover_(parts_, filler_, duties),
       census_(parts_, store, prover_, duties.counted_below),
       checkpoints_(cluster, seat, duties.period, runtime, peers, neighbours_, intake),
+      tail_(seat, duties.period, runtime, peers, neighbours_, tree_, intake),
       announcer_(peers, neighbours_) {}
 
 void Vault::on_peer_up(PeerId peer, const Lease& lease) {
@@ -58,12 +59,18 @@ void Vault::on_peer_message(PeerId peer, PeerMessage message) {
   std::visit(Overloaded{
                  [&](const VaultHoldings& holdings) { neighbours_.on_holdings(peer, holdings); },
                  [&](const ArchiveHoldings& holdings) { neighbours_.on_holdings(peer, holdings); },
-                 [&](const JournalTop& top) { top_.on_top(peer, top); },
+                 [&](const JournalTop& top) {
+                   top_.on_top(peer, top);
+                   tail_.on_top(peer, top);
+                 },
                  [&](const FetchRoots& request) { server_.on_request(peer, request); },
                  [&](const FetchChunks& request) { server_.on_request(peer, request); },
                  [&](const LookUp& request) { server_.on_request(peer, request); },
                  [&](const Roots& reply) { fetcher_.on_reply(peer, reply); },
-                 [&](const Chunks& reply) { fetcher_.on_reply(peer, reply); },
+                 [&](const Chunks& reply) {
+                   fetcher_.on_reply(peer, reply);
+                   tail_.on_chunks(peer, reply);
+                 },
                  [&](const AboutCheckpoint& about) { checkpoints_.on_message(peer, about.message); },
                  [](const FetchTop& /*for replicas*/) {},
                  [](const LookedUp& /*for replicas*/) {},
@@ -95,7 +102,7 @@ Time Vault::poll() {
   const Time wake =
       std::min({now + tick, top_.poll(), fetcher_.poll(), filler_.poll(marks ? marks->by_weak_quorum : 0),
                 prover_.poll(may_claim ? marks : std::nullopt), server_.poll(), checkpoints_.poll(),
-                filler_.has_surveyed() ? census_.poll() : never});
+                tail_.poll(), filler_.has_surveyed() ? census_.poll() : never});
   note_sealed(now);
   if (census_.state() == Census::complete && !prover_.has_suspects()) has_rechecked_ = true;
   VaultHoldings holdings{.offered = {0, cover_.end()}};

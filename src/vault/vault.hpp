@@ -4,6 +4,7 @@
 #include "history/segment_server.hpp"
 #include "vault/checkpoint_copier.hpp"
 #include "vault/store_census.hpp"
+#include "vault/tail_copier.hpp"
 
 namespace keelhold {
 
@@ -44,6 +45,7 @@ class Vault final : public PeerLogic {
   StoreProver prover_;
   StoreCensus census_;
   CheckpointCopier checkpoints_;
+  TailCopier tail_;
   Announcer<VaultHoldings> announcer_;
 
   // How many segments were sealed at two recent moments, the earlier first.

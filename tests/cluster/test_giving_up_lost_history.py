@@ -77,7 +77,7 @@ def test_a_cluster_with_an_accepted_hole_is_recovered(new_cluster, survivors):
     sealed = vault_of(cluster, 0)["sealed"]
     seal_segments(cluster)
     wait_until("later segments are safe", lambda: dropped_below(cluster) > sealed)
-    wait_until("seat 0 has a checkpoint", lambda: vault_of(cluster, 0)["has_checkpoint"])
+    wait_until_a_checkpoint_is_stored(cluster)
     cluster.down()
     lose_every_replica(cluster)
     restore = ["recover", "--examine", "--trust-seat", 0, "--keep-stores", "--store", f"0={store_of(cluster, 0)}"]

@@ -130,9 +130,9 @@ def test_stores_kept_through_three_recoveries_are_restored_only_under_the_last_g
     cluster = new_cluster(segment_bits=6, doors=0)
     cluster.down()
     backup = cluster.home / "backup"
+    for file in cluster.dir.glob("hosts/*-vault*/agent.toml"):
+        file.write_text(file.read_text() + 'checkpoint_period = "2s"\n')
     for life in range(4):
-        for file in cluster.dir.glob("hosts/*-vault*/agent.toml"):
-            file.write_text(file.read_text() + 'checkpoint_period = "2s"\n')
         cluster.up()
         pay(cluster, new_gateway, f"life-{life}", 70)
         end = cluster.json("balance", 0)["position"]

@@ -2,12 +2,11 @@
 
 import shutil
 import time
-from pathlib import Path
 
 import pytest
 from harness import Cluster, keelhold, stores, wait_until
 from harness.gateway import payment
-from harness.known_bug import expect, expect_within, known_bug
+from harness.known_bug import expect, known_bug
 from harness.listings import ROUTING, list_member
 from harness.machines import admin
 from harness.nacha import entries_in, nacha
@@ -46,26 +45,6 @@ def restore(cluster, *gateways, outage_s=0):
 
 def close(cluster, window):
     return admin("close-window", "--dir", cluster.dir, "--window", window)
-
-
-@known_bug("W2800")
-def test_a_default_backup_has_a_payment_a_minute_later(cluster):
-    wait_until("seat 0 has a checkpoint", lambda: stores.vault_of(cluster, 0)["has_checkpoint"])
-    assert cluster.transfer(4, 5, 100)["outcome"] == "ok"
-    time.sleep(60)
-    restore(cluster)
-    expect(cluster.json("balance", 4)["balance"] == 900, "the payment is in no store")
-
-
-@known_bug("W2800")
-def test_a_recovery_in_place_keeps_checkpoint_period_or_says_so(cluster):
-    cluster.down()
-    files = list(cluster.dir.glob("hosts/*-vault*/agent.toml"))
-    assert files
-    for file in files:
-        file.write_text(file.read_text() + 'checkpoint_period = "1h"\n')
-    report = cluster.run("recover").stdout
-    expect("checkpoint_period" in report or all("checkpoint_period" in file.read_text() for file in files), "it is silently dropped")
 
 
 @known_bug("W2801")
@@ -175,20 +154,3 @@ def test_a_cluster_that_is_only_cut_off_gets_no_twin(network, bank, scratch, req
         twin.up()
         there = twin.transfer(4, 6, 1000)["outcome"]
     expect({there, bank.transfer(4, 5, 1000)["outcome"]} != {"ok"}, "one balance is spent in both ledgers")
-
-
-@known_bug("W2822")
-def test_a_damaged_checkpoint_is_repaired_or_reported(new_cluster):
-    def is_whole():
-        return keelhold("store", "verify", store, "--dir", cluster.dir, check=False).returncode == 0
-
-    cluster = new_cluster(rebuild_period="40s", segment_bits=SEGMENT_BITS)
-    fill_a_segment(cluster)
-    store = stores.store_of(cluster, 0)
-    wait_until("seat 0 has a checkpoint", lambda: stores.vault_of(cluster, 0)["has_checkpoint"])
-    assert is_whole()
-    for piece in filter(Path.is_file, store.glob("piece/**/*")):
-        contents = piece.read_bytes()
-        stores.overwrite(piece, contents[:-1] + bytes([contents[-1] ^ 1]))
-    assert not is_whole()
-    expect_within(90, lambda: is_whole() or stores.alarmed(cluster, *stores.STORE_ALARMS, "checkpoint_late"), "no vault notices")

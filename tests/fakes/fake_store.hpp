@@ -20,7 +20,8 @@ class FakeStore final : public Intake {
       : runtime_(runtime),
         writer_(files, is_full),
         checker_(cluster, writer_, writer_),
-        checkpoints_(cluster, writer_, writer_, checkpoint_period) {}
+        checkpoints_(cluster, writer_, writer_, checkpoint_period),
+        tail_(cluster, writer_, writer_) {}
 
   StoreReader& reader() { return writer_; }
 
@@ -33,6 +34,7 @@ class FakeStore final : public Intake {
   OfferResult offer_checkpoint(const CheckpointOffer& offer) override {
     return checkpoints_.admit(offer, runtime_.now());
   }
+  OfferResult offer_tail(const TailOffer& offer) override { return tail_.admit(offer, runtime_.now()); }
   WriteResult sync(const ObjectName& name) override { return writer_.sync(name); }
 
   std::function<void(Offer&)> tamper;  // as a hostile vault would
@@ -56,6 +58,7 @@ class FakeStore final : public Intake {
   Writer writer_;
   Checker checker_;
   CheckpointChecker checkpoints_;
+  TailChecker tail_;
 };
 
 // With the pages that it closes, past the checker.

@@ -109,7 +109,7 @@ bool holds_history(const Cluster& cluster, const MemoryFiles& store, std::span<c
   for (const Entry& entry : journal) tree.append(entry_leaf(encode_entry(entry)));
   for (const std::string& file : store.names()) {
     const auto name = object_in_file(file);
-    if (!name || name->id.kind == ObjectKind::owner || shape.end_segment(name->id.node) > sealed) continue;
+    if (!name || name->id.kind > ObjectKind::index || shape.end_segment(name->id.node) > sealed) continue;
     if (tree.level(shape.height(name->id.node.level))[name->id.node.number] != name->id.root) return false;
   }
   return is_whole(cluster, store, sealed);

@@ -60,7 +60,7 @@ class RemoteWriter final : public StoreWriter {
   CallLanes& lanes_;
 };
 
-using AnyOffer = std::variant<Offer, CheckpointOffer>;
+using AnyOffer = std::variant<Offer, CheckpointOffer, TailOffer>;
 
 class RemoteIntake final : public Intake {
  public:
@@ -68,6 +68,7 @@ class RemoteIntake final : public Intake {
 
   OfferResult offer(const Offer& offer) override { return call(offer); }
   OfferResult offer_checkpoint(const CheckpointOffer& offer) override { return call(offer); }
+  OfferResult offer_tail(const TailOffer& offer) override { return call(offer); }
   WriteResult sync(const ObjectName& name) override { return writer_.sync(name); }
 
  private:

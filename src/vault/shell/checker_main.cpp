@@ -30,7 +30,9 @@ void run_checker_if_asked(int argc, char** argv) {
   RemoteWriter writer(to_writer);
   Checker checker(*cluster, *reader, writer);
   CheckpointChecker checkpoints(*cluster, *reader, writer, std::chrono::seconds(std::stoll(argv[4])));
+  TailChecker tail(*cluster, *reader, writer);
   const Overloaded admit{
+      [&](const TailOffer& offer) { return tail.admit(offer, Clock().now()); },
       [&](const Offer& offer) { return checker.admit(offer, Clock().now()); },
       [&](const CheckpointOffer& offer) { return checkpoints.admit(offer, Clock().now()); }};
   const std::vector<Descriptor> lanes = inherited_lanes(0, offer_lanes);

@@ -66,6 +66,45 @@ TEST_F(StoredCheckpoints, OneThatWasMisdatedDoesNotCountWhenItsPeriodComes) {
   EXPECT_EQ(admit(offer(4)), Status::refused);
 }
 
+TEST_F(StoredCheckpoints, NorDoesOneFromALeapOfOnePeriod) {
+  ASSERT_TRUE(stores_whole(1));
+  now += period;
+  ASSERT_TRUE(stores_whole(2));
+  now -= period;
+  restart();
+  EXPECT_EQ(admit(IsCheckpointWanted{}), Status::stored);
+  now += period;
+  restart();
+  EXPECT_TRUE(stores_whole(3));
+  restart();
+  EXPECT_EQ(admit(offer(4)), Status::refused);
+}
+
+TEST_F(StoredCheckpoints, OneThatIsDamagedOrGoneIsWantedAgainAndRepaired) {
+  ASSERT_TRUE(stores_whole(1));
+  for (const std::string& file : files.names()) {
+    for (const bool is_gone : {true, false}) {
+      if (is_gone) {
+        ASSERT_TRUE(files.remove(file));
+      } else {
+        files.flip_bit(file, 0);
+      }
+      restart();
+      for (int question = 0; question < 2; ++question) admit(IsCheckpointWanted{});
+      EXPECT_EQ(admit(IsCheckpointWanted{}), Status::wanted) << file;
+      ASSERT_TRUE(stores_whole(1)) << file;
+      EXPECT_TRUE(read_newest()) << file;
+      for (int question = 0; question < 3; ++question) EXPECT_EQ(admit(IsCheckpointWanted{}), Status::stored);
+    }
+  }
+}
+
+TEST_F(StoredCheckpoints, AFailedReadIsNotDamage) {
+  ASSERT_TRUE(stores_whole(1));
+  files.set_unreadable([] { return true; });
+  for (int question = 0; question < 3; ++question) EXPECT_EQ(admit(IsCheckpointWanted{}), Status::stored);
+}
+
 TEST_F(StoredCheckpoints, APeriodWaitsForOneThatComesAfterItsEnd) {
   const Time first = checker->admit(IsCheckpointWanted{}, now).wanted_since;
   now += 2 * period;

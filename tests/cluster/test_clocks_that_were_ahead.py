@@ -1,4 +1,4 @@
-"""Open bugs that take a wrong clock. Each mark names an entry of journal/bugs."""
+"""Clocks that are ahead for a while, at one site or at all."""
 
 import re
 import subprocess
@@ -7,7 +7,6 @@ import pytest
 from harness import KEELHOLD, wait_until
 from harness.clocks import Clock, common_clock
 from harness.gateway import payment
-from harness.known_bug import expect, expect_within, known_bug
 from harness.machines import admin
 from test_old_disks import Site
 
@@ -29,8 +28,8 @@ class ThreeSites(Site):
                 self.daemons[home] = subprocess.Popen([*clock.words(), KEELHOLD, role, "--config", home / f"{role}.toml"], stderr=log)
 
 
-@known_bug("W2816")
 def test_one_sites_clock_ends_no_hold(mounts, scratch, new_cluster, new_gateway, request):
+    """W2816"""
     common_clock(scratch)
     cluster = new_cluster(replicas=6)
     sites = ThreeSites(cluster, request)
@@ -40,11 +39,11 @@ def test_one_sites_clock_ends_no_hold(mounts, scratch, new_cluster, new_gateway,
     for number in range(30):
         payer.insist("/v1/transfers", f"meanwhile-{number}", payment(4, 5, 1))
     capture = payee.insist(f"/v1/entries/{hold['position']}/capture", "capture", {}).body
-    expect(capture["status"] == "settled", f"a hold from {hold['time']} is gone at {capture['time']}, though a quorum's clocks are right")
+    assert capture["status"] == "settled", f"a hold from {hold['time']} is gone at {capture['time']}, though a quorum's clocks are right"
 
 
-@known_bug("W2817")
 def test_a_leap_of_a_day_costs_no_later_day_its_checkpoint(mounts, scratch, new_cluster):
+    """W2817"""
     def restart_at(shift_s):
         cluster.down()
         clock.shift(shift_s)
@@ -68,4 +67,4 @@ def test_a_leap_of_a_day_costs_no_later_day_its_checkpoint(mounts, scratch, new_
     admin("set-time", "--dir", cluster.dir, "--timeout", 60)
     second = pay()
     restart_at(DAY_S)
-    expect_within(100, lambda: has_stored(second), "the day has truly come, and no checkpoint has yesterday's payment")
+    wait_until("the day that has truly come has a checkpoint with yesterday's payment", lambda: has_stored(second), 100)
