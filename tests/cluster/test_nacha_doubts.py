@@ -34,6 +34,7 @@ def returns(*entries: Entry, **file: str) -> str:
 
 
 def test_what_was_handed_on_before_a_restore_is_not_paid_after_it(bank, new_gateway):
+    bank.wait_until_logged_by(0)
     bank.down()
     backup = shutil.copytree(bank.dir, bank.home / "backup", symlinks=True)
     bank.up()

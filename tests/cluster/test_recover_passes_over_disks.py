@@ -100,6 +100,7 @@ def test_a_damaged_copy_does_not_hide_the_intact_disk(new_cluster, scratch):
     load = cluster.start_load()
     cluster.wait_for_progress(200)
     load.finish()
+    cluster.wait_until_logged_by(0)
     entries, disk = cluster.position(), Path(cluster.seat(0)["data_dir"])
     cluster.down()
     stores.lose_tails(cluster)
@@ -153,11 +154,13 @@ def test_no_disk_is_passed_over_for_where_it_lies(new_cluster, scratch):
     cluster = new_cluster(doors=0)
     hosts = cluster.dir / "hosts"
     cluster.transfer(0, 1, 5)
+    cluster.wait_until_logged_by(0)
     disk = Path(cluster.seat(0)["data_dir"])
     with paused([cluster.replica(0)]):
         old = shutil.copytree(disk, scratch / "old")
     saved = cluster.transfer(0, 1, 900)
     cluster.wait_until_whole()
+    cluster.wait_until_logged_by(0)
     cluster.down()
     stores.lose_tails(cluster)
     for other in [*hosts.glob("seat[123]-*"), *cluster.dir.glob("stores/seat[123]")]:

@@ -146,6 +146,7 @@ def test_only_the_first_runs_survivors_get_its_findings_again(new_cluster, scrat
     cluster.up()
     saved = cluster.transfer(0, 1, 900)
     assert saved["outcome"] == "ok" and cluster.transfer(0, 1, 1)["outcome"] == "ok"
+    cluster.wait_until_logged_by(0)
     cluster.down()
 
     (scratch / "empty").mkdir()

@@ -204,6 +204,12 @@ class Cluster:
         target = self.position() + entries
         wait_until("transfers settle", lambda: self.position() >= target, interval_s=0.5)
 
+    def wait_until_logged_by(self, *seats):
+        """A confirmed request may be missing from f seats. Afterwards these seats' disks have all that was confirmed."""
+        height = self.json("audit")["height"]
+        self.position()
+        wait_until("they have executed a later block", lambda: all(self.seat(seat).get("executed", 0) > height for seat in seats))
+
     def wait_until_whole(self):
         wait_until("every seat votes",
                    lambda: all(seat["voting"] and Process.of(seat["pid"]) for seat in self.seats()))
