@@ -18,7 +18,7 @@ class EventLoop {
   EventLoop();
   ~EventLoop();
 
-  // Until stop(). `poll` is called at the start, after any event, and no later than the time that it returns.
+  // Until stop(). `poll` is called at the start, in every turn, and no later than the time that it returns.
   // The loop may be run again afterwards.
   void run(const std::function<Time()>& poll = {});
 

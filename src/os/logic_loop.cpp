@@ -3,25 +3,9 @@
 #include "os/random.hpp"
 
 namespace keelhold {
-namespace {
-
-thread_local Time time_of_poll = never;
-
-}  // namespace
 
 LogicLoop::LogicLoop(LogSource source, std::size_t compute_threads)
     : logger_(std::move(source)), compute_("compute", Priority::normal, compute_threads) {}
-
-Time LogicLoop::now() {
-  return time_of_poll != never ? time_of_poll : EventLoop::now();
-}
-
-Time LogicLoop::poll_at_one_time(const std::function<Time()>& poll) {
-  time_of_poll = EventLoop::now();
-  const Time wake = poll();
-  time_of_poll = never;
-  return wake;
-}
 
 u64 LogicLoop::random() {
   if (random_words_left_ == 0) {

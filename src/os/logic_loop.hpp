@@ -16,10 +16,7 @@ class LogicLoop final : public EventLoop, public Runtime {
   explicit LogicLoop(const std::string& process, std::size_t compute_threads = available_cores())
       : LogicLoop(LogSource{process}, compute_threads) {}
 
-  Time now() override;
-  // Calls `poll`, and now() stands still meanwhile on this thread, as it does in the simulator. A poll reads no
-  // input, so it is as if the poll took no time and the process paused after it.
-  Time poll_at_one_time(const std::function<Time()>& poll);
+  Time now() override { return EventLoop::now(); }
   // Fit for nonces.
   u64 random() override;
   void submit(Queue queue, std::function<void()> work, std::function<void()> done) override;
