@@ -14,7 +14,8 @@ namespace {
 constexpr std::string_view progress_domain = "keelhold/audit-progress/3";
 // No read is in flight between two rounds, so a large ledger gets longer ones, and not more.
 constexpr u64 max_rounds = 32;
-// A worker may be reading a whole segment of a store, which takes as long as replaying about this many slices.
+// A worker may be reading a whole segment of a store, which takes as long as replaying about this many
+// slices.
 constexpr std::size_t slices_ahead = 64;
 constexpr std::size_t lookahead = 8;
 
@@ -201,8 +202,9 @@ class Auditor {
   Expected<> compare_due_reads() {
     for (; !reads_.empty() && reads_.front().reading.position <= replay_.position(); reads_.pop_front()) {
       const auto& [account, reading] = reads_.front();
-      KEELHOLD_TRY(replay_.check_read(account, reading.position,
- reading.balance ? ReadResult(*reading.balance) : ReadResult(DeclinedRead{})));
+      KEELHOLD_TRY(
+          replay_.check_read(account, reading.position,
+                             reading.balance ? ReadResult(*reading.balance) : ReadResult(DeclinedRead{})));
       ++compared_;
     }
     return {};
@@ -278,7 +280,8 @@ class Auditor {
     Plan plan{.end = first};
     for (u64 planned = 0; plan.end < rounds.accounts && planned < rounds.length; ++plan.end) {
       const MemberId member = accounts.rows[plan.end].member;
-      const auto found = member >= group.front() && member <= group.back() ? filling.find(member) : filling.end();
+      const auto found =
+          member >= group.front() && member <= group.back() ? filling.find(member) : filling.end();
       if (found == filling.end()) continue;
       AuditSource::Reads& order = found->second;
       order.accounts.push_back(accounts.numbers.number_of(plan.end));
@@ -294,12 +297,14 @@ class Auditor {
 
   bool has_every_key(u64 accounts) {
     const auto readers = find_readers();
-    return std::ranges::all_of(std::span(replay_.state().accounts.rows).first(accounts),
-                               [&](const replay::Account& account) { return readers.contains(account.member); });
+    return std::ranges::all_of(
+        std::span(replay_.state().accounts.rows).first(accounts),
+        [&](const replay::Account& account) { return readers.contains(account.member); });
   }
 
   // For each of these members, the newest of its gateways whose key the source has.
-  boost::unordered_flat_map<MemberId, GatewayId> find_readers(MemberId lowest = 0, MemberId highest = ~MemberId{0}) {
+  boost::unordered_flat_map<MemberId, GatewayId> find_readers(MemberId lowest = 0,
+                                                              MemberId highest = ~MemberId{0}) {
     boost::unordered_flat_map<MemberId, GatewayId> readers;
     for (auto gateway = static_cast<GatewayId>(replay_.state().gateways.size()); gateway-- > 0;) {
       const MemberId member = replay_.state().gateways[gateway].member;

@@ -260,15 +260,17 @@ Expected<> run_audit(const Options& options, Output& output) {
   if (stored) first_entries.rdbuf(&*stored);
   auto progress = load_progress(options.state_file);
   KEELHOLD_TRY(progress);
-  const auto report = audit(
-      *cluster, source, observer,
-      {.key_span = options.key_span,
-       .copy = first_entries ? &first_entries : nullptr,
-       .progress = options.state_file.empty() ? nullptr : &*progress,
-       .on_resume = [&](const replay::State& state) { return rows ? resume_export(*rows, options.scope, state) : Expected<>(); },
-       .nets = &positions,
-       .founding_keys = founding_keys,
-       .workers = workers});
+  const auto report = audit(*cluster, source, observer,
+                            {.key_span = options.key_span,
+                             .copy = first_entries ? &first_entries : nullptr,
+                             .progress = options.state_file.empty() ? nullptr : &*progress,
+                             .on_resume =
+                                 [&](const replay::State& state) {
+                                   return rows ? resume_export(*rows, options.scope, state) : Expected<>();
+                                 },
+                             .nets = &positions,
+                             .founding_keys = founding_keys,
+                             .workers = workers});
   if (stored && !stored->outcome()) return in_context(options.store.string(), stored->outcome().error());
   KEELHOLD_TRY(report);
   // Any other store that ends early cannot be told from an older copy.

@@ -105,7 +105,8 @@ LineReader BlockReader::next_block() {
 }
 
 LineReader BlockReader::take(size_t bytes) {
-  auto text = std::exchange(unread_, std::vector(unread_.begin() + static_cast<ptrdiff_t>(bytes), unread_.end()));
+  auto text =
+      std::exchange(unread_, std::vector(unread_.begin() + static_cast<ptrdiff_t>(bytes), unread_.end()));
   text.resize(bytes);
   LineReader block(path_, std::move(text), lines_taken_);
   lines_taken_ += block.lines();

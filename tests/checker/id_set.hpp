@@ -37,7 +37,7 @@ class IdSet {
 
  private:
   struct Ids {
-    uint64_t lowest_absent = 1;  // of those from 1 on
+    uint64_t lowest_absent = 1;         // of those from 1 on
     std::map<uint64_t, uint64_t> runs;  // of the others: the last by the first
   };
 

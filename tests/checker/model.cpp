@@ -425,7 +425,8 @@ void Model::open_accounts(const Entry& entry) {
   require(entry.outcome != ok || entry.transfer.credit == accounts_.next(),
           "those are not the next accounts");
   for (uint64_t opened = 0; opened < entry.transfer.amount; ++opened)
-    accounts_.open({.member = static_cast<uint32_t>(entry.member), .has_past = pasts_.contains(accounts_.next())});
+    accounts_.open(
+        {.member = static_cast<uint32_t>(entry.member), .has_past = pasts_.contains(accounts_.next())});
 }
 
 }  // namespace checker

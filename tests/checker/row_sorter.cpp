@@ -3,9 +3,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstdlib>
 #include <cstring>
-#include <bit>
 #include <filesystem>
 #include <utility>
 
@@ -88,7 +88,8 @@ Row RowSorter::pop() {
 void RowSorter::spill() {
   collect_runs(runs_at_once - 1);
   sorting_.push_back(std::async(
-      std::launch::async, [](std::vector<Row> rows) { return SortedRun(std::move(rows)); }, std::exchange(unsorted_, {})));
+      std::launch::async, [](std::vector<Row> rows) { return SortedRun(std::move(rows)); },
+      std::exchange(unsorted_, {})));
 }
 
 void RowSorter::collect_runs(size_t left_sorting) {
