@@ -1,6 +1,8 @@
 #include "formats.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -77,6 +79,11 @@ void ListDigest::append(uint64_t position) {
 
 BlockReader::BlockReader(std::string path) : path_(std::move(path)), file_(path_) {
   if (!file_) throw BadInput(fmt::format("cannot open {}", path_));
+  // A pipe holds 64 KB by default, so its two ends would take turns eight times for a block.
+  if (const int pipe = open(path_.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC); pipe >= 0) {
+    fcntl(pipe, F_SETPIPE_SZ, static_cast<int>(2 * block_bytes));
+    close(pipe);
+  }
 }
 
 std::string_view BlockReader::first_line() {
