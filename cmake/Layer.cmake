@@ -18,10 +18,17 @@ function(keelhold_layer name)
   endif()
 endfunction()
 
-# Every replica runs these for every request, on one thread. Clang's `flatten` goes one call deep, so the codec
-# would make a call for each struct, and copy whole rows for one field. See journal/a-cheap-executor.md.
+# Every replica runs these for every request, on one thread. By default either compiler would make a call for
+# each struct of the codec, or copy whole rows for one field. See journal/a-cheap-executor.md and
+# journal/an-executor-that-is-late.md.
 function(keelhold_inline_deeply)
-  if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND NOT KEELHOLD_SANITIZER)
-    set_source_files_properties(${ARGN} PROPERTIES COMPILE_OPTIONS "-mllvm;-inline-threshold=1500")
+  if(KEELHOLD_SANITIZER)
+    return()
+  elseif(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
+    set(options -mllvm -inline-threshold=1500)
+  else()
+    set(options --param=max-inline-insns-auto=200 --param=max-inline-insns-single=500
+                --param=inline-unit-growth=300 --param=early-inlining-insns=14)
   endif()
+  set_source_files_properties(${ARGN} PROPERTIES COMPILE_OPTIONS "${options}")
 endfunction()
