@@ -113,6 +113,8 @@ On one badly overloaded machine, 300 MB of invented history took 34 s, of which 
 | Fewer or smaller messages of results | Not built. Checking results is 6% of a door's logic thread |
 
 ## What is left
+[A later entry](an-executor-that-is-late.md) takes up the first two.
+
 - Changes beside a shared page cost 700 ns for a request while a checkpoint is written. Each page has a hash table of its own, which is two dependent misses and an allocation.
 - Kept calls took about 8% on separate machines, where many gateways are quiet for longer than the ring lasts. Nothing prefetches their index or heaps.
 - The executor still waits for the voting thread between two blocks, because queries read the state then.

@@ -64,4 +64,6 @@ The rules for what may be wiped are as they were: a disk that was never offered 
 | Seat one that is behind as the lease ends | [It once stopped the service](too-little-processor-time.md) |
 | [Cut each range of batches at the peers' head](alternatives/ranges-cut-at-the-head.patch) | Built. Within 200 blocks of the head, batches were missing 21% of the time, against 26%: within the noise. It was in the run of 55 s above |
 
-**Not tried.** Starting a rebuild before its turn when the last was slow: that shortens the period, and so adds load. A checkpoint just before each turn, by a new rule of the ledger. Replaying without the results' tree, which only the last block needs.
+**Not tried.** Starting a rebuild before its turn when the last was slow: that shortens the period, and so adds load. A checkpoint just before each turn, by a new rule of the ledger.
+
+We also thought that a replay could leave out the results' tree, as if only the last block needed it. That is wrong: each header's digest covers its results' root, and is the next header's parent.
