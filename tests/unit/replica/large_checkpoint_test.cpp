@@ -61,6 +61,21 @@ TEST_F(LargeCheckpoints, HaveTheirPiecesInOrderAndAreWholeOnceTheyHaveAName) {
   EXPECT_EQ(encode(file.read_pages().value()), encode(pages));
 }
 
+TEST_F(LargeCheckpoints, WaitForTheirLastPiecesWhicheverJobEndsFirst) {
+  const Snapshot pages = numbered_pages(2);
+  for (const std::size_t slow : {0, 1}) {
+    const Checkpoints::Incoming file = checkpoints.expect(height, 1100);
+    for (std::size_t piece = 0; piece < pages.size(); ++piece) {
+      runtime.options().shortest_job = runtime.options().longest_job = piece == slow ? 100ms : 1ms;
+      file->add({{{pages[piece]}}});
+    }
+    std::vector<Digest> written;
+    file->finish([&](const CheckpointFile& finished) { written = finished.manifest().pieces; });
+    settle(1s);
+    EXPECT_EQ(written, manifest_of(height, pages).pieces) << slow;
+  }
+}
+
 TEST_F(LargeCheckpoints, GetTheirNameOnlyAfterWhatWasQueuedForTheDiskBeforeThem) {
   bool has_segment = false;
   runtime.options().shortest_job = runtime.options().longest_job = 10s;
