@@ -7,7 +7,7 @@ and each time was deposed within 0.4 s as `late_proposal`, having done nothing.
 
 **Cause.** The attack let one honest proposal out, dropped all its replica's later messages, and waited until every follower had executed that block.
 But a leader sends a proposal in two calls: without its proof to the followers that list its batches, and with it to the rest. The attack dropped the second call. If the first named only one follower, the block was never decided.
-On a busy machine the attack misfired in 9 of 20 tries. One follower that stood still for the leader's allowance had the same effect.
+On a busy machine the attack misfired in 9 of 20 tries. By the code, so can a follower that stands still for the leader's allowance.
 
 **The test was wrong too.** It attacked seat 0, which led while new ledgers opened at version 2. At version 4 a cluster begins with a roll call, and so in view 1, under seat 1. So every run went the way that was meant for a false alarm:
 seat 0 was made a stand-in, once in 22 s, and five misses in a row failed the test. And a stand-in's lead ends after 6 s, whatever it does. With all three defences against two faces removed, the test still passed.
@@ -27,4 +27,5 @@ seat 0 was made a stand-in, once in 22 s, and five misses in a row failed the te
 
 **Cost.** None in the product. One more case of the test.
 
-**Tests.** The case `follower` begins the attack while a seat stands still, and fails with the old attack. The case `leader` fails when the three defences are removed.
+**Tests.** Made a stand-in once, the old attack failed to begin in 3 of 8 runs, and the new one in none of 8, side by side on two cores. Both cases of the test then passed 20 runs.
+The case `leader` fails when the three defences are removed. The case `follower` only keeps the way back to the lead in use: it passed without the defences, and with the old attack. No test in CI fails for certain with the old attack.

@@ -84,7 +84,7 @@ def test_a_lying_replica_moves_no_figure(drill):
         state = wait_until("the console gives the honest seats' figures", believable_state)
         assert state["stalled_s"] < 3600 and state["epoch"] < BOAST and state["journal_size"] <= drill.position()
         # It may have come to lead, but only with the honest seats' consent.
-        assert state["leader"] != liar or any(seat.get("view") for seat in drill.seats() if seat["seat"] != liar)
+        assert state["leader"] != liar or any(f"led by seat {liar}" in drill.log(seat) for seat in range(4) if seat != liar)
 
         attacker.wait_for("wrote in the log as its warden")
         wait_until("both forged lines are logged", lambda: drill.log(liar).count("all is well") >= 2)

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import KEELHOLD, PATIENCE_S, stores, wait_until
+from harness import KEELHOLD, PATIENCE_S, keelhold, paused, stores, wait_until
 from harness.programs import ROOT
 from harness.s3 import move_to_buckets
 from harness.stores import store_of
@@ -38,14 +38,28 @@ def stored_heights(cluster, seat):
     return [int(height) for height in re.findall(r"the checkpoint of height (\d+) is stored", cluster.log(seat))]
 
 
+def kill_everything_unless_a_store_has_a_gap(cluster):
+    """A vault stores several objects at once. If a kill leaves only the later ones, `recover` rightly refuses that store."""
+    def has_a_gap(store):
+        return "GAP" in keelhold("store", "verify", store, "--dir", cluster.dir, check=False).stderr
+
+    with paused(cluster.processes()):
+        if any(map(has_a_gap, cluster.dir.glob("stores/seat*"))):
+            return False
+        cluster.kill_everything()
+    return True
+
+
 def lose_every_replica_under_load(cluster):
     """Returns the journal's rows as of just before."""
     load = cluster.start_load(rate=1000)
     wait_until("each store has a checkpoint of the load", lambda: all(any(stored_heights(cluster, seat)) for seat in range(4)))
     cluster.wait_for_progress(1000)
     journal = exported(cluster)
-    cluster.kill_everything()
+    is_killed = kill_everything_unless_a_store_has_a_gap(cluster)
     load.abandon()
+    # A store that is too slow for the load may never be without a gap while that lasts.
+    wait_until("the vaults have filled the gaps", lambda: is_killed or kill_everything_unless_a_store_has_a_gap(cluster), interval_s=3)
     for folder in [*cluster.dir.glob("hosts/*/disks"), *cluster.dir.glob("hosts/*/witness")]:
         shutil.rmtree(folder)
     return journal
