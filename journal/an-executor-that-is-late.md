@@ -64,7 +64,7 @@ One profile of a late executor, with no checkpoint, in ns for a request:
 | **The executor's thread** | **1,309** | |
 | The second thread | 712 | 380: 14 compressions of 27 ns |
 
-- The profile is flat, and nearly half of it is memory. Separate machines with Zen 2 and 3 took 2.4 us before the last six rows of the first table, and their profile had the same shape.
+- The profile is flat, and nearly half of it is memory. Separate machines with Zen 2 and 3 took 2.4 us with only the prototypes, and their profile had the same shape.
 - **The executor waits for a part that the second thread has begun, even if that thread has lost its core.** With four cores, while three jobs packed a checkpoint, a request took 3,700 to 4,500 ns by the clock, against 1,730 afterwards.
   A thread of its own with the executor's priority would shorten that. It was not built.
 - A checkpoint takes more processor time than the executor does.
