@@ -31,16 +31,17 @@ Restoring 100 million accounts took 1.06 s and takes 0.50. Each row's reader now
 [Hashing](hashing-many-messages.md) and [allocators](glibcs-allocator-stays.md) have entries of their own.
 
 ## Together
-Processor seconds for the 3.6 million requests from one checkpoint to the next, at the highest rate. Two runs each, alternating, on four cores of the same busy machine, with clang and glibc's allocator.
+Seconds for the 3.6 million requests from one checkpoint to the next, at the highest rate. The builds alternated on four cores of the same busy machine, with clang and glibc's allocator.
 
 | | 0.4.0 | Now |
 |---|---|---|
-| The executor's thread | 7.8; 8.4 | 6.4; 6.1 |
-| Late | 17.8; 17.9 | 7.7; 7.6 |
-| Seconds by the clock | 12.7; 14.4 | 11.6; 10.2 |
-| Late | 21.3; 24.7 | 14.1; 12.2 |
+| The executor's processor time | 7.8; 8.4; 8.9; 9.9 | 6.4; 6.1; 5.4; 6.3 |
+| Late | 17.8; 17.9; 18.8 | 7.7; 7.6; 6.7 |
+| By the clock | 12.7; 14.4; 12.6; 17.9 | 11.6; 10.2; 8.3; 12.9 |
+| Late | 21.3; 24.7; 27.6 | 14.1; 12.2; 8.6 |
+| Late, at half speed | 55.8 | 17.3 |
 
-So a late request costs the executor 1.2 times what a prompt one does, and had cost 2.2 times. The clock's rows say little, since seven threads shared those four cores. [Performance](../docs/performance.md) has the rates on a quiet machine.
+So a late request costs the executor 1.2 times what a prompt one does, and had cost 2.1 times. The clock's rows say little, since seven threads shared those four cores with compilers.
 
 ## What gained too little
 | Idea | Result |
