@@ -29,6 +29,7 @@ Four seats of 0.4.0, 5 to 15 ms from the auditor one way, with 2 million account
 | As the clerk | 60 s | 24 s |
 
 So few accounts are mostly handshakes, which do not grow with the ledger. With no distance, 16 million accounts and 4.7 million entries took 54 s together.
+With it, 12 million accounts took 64 and 66 s. In a run with 8 million, about 110 orders were in flight, and each took 300 to 1,500 ms, since the replicas lacked cores. So the rate between real sites is not known from this.
 
 ## The replay and the export
 Workers read, unpack and prove a store's segments, hash the slices and format the rows. One more thread writes them. The replay itself stays one thread, and shares nothing new with `src/ledger`.
