@@ -112,7 +112,7 @@ def offer_load(cluster: Cluster, motion: SlowMotion, options: argparse.Namespace
     for role, threads in uses.items():
         for name, each in sorted(threads.items(), key=lambda item: -max(item[1]).cores):
             if max(each).cores >= 0.005:
-                cores, wakes = map(statistics.mean, zip(*each))
+                cores, wakes = statistics.mean(use.cores for use in each), statistics.mean(use.wakes for use in each)
                 print(f"{role:8}{name:27} {100 * cores:6.1f} {100 * max(each).cores:8.1f} {wakes:16.0f}")
     voting = statistics.mean(use.cores for use in uses["replica"]["logic"])
     print(f"The voting thread: {100 * voting:.1f}% of a core, or {1e9 * voting / options.rate:.0f} ns for each request", flush=True)

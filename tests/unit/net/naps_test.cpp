@@ -15,7 +15,8 @@ void expect_unhurried_post_to_run(std::chrono::milliseconds longest_nap) {
   int posts_run = 0;
   std::jthread poster;
   std::function<void()> post_next = [&] {
-    poster = std::jthread([&] { loop.post_unhurried([&] { ++posts_run < posts ? post_next() : loop.stop(); }); });
+    poster =
+        std::jthread([&] { loop.post_unhurried([&] { ++posts_run < posts ? post_next() : loop.stop(); }); });
   };
   post_next();
   loop.run();
