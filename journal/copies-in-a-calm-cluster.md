@@ -8,7 +8,7 @@ Most of the voting thread's work is for each block: signatures, votes, syncs and
 We found it by counting messages by kind, and then logging each proposal. No profile had shown it, since the work looked like any other.
 
 1. A follower that fetches a batch from the leader is [sent copies](prepares-promise-the-disk.md) of that seat's batches, in case its door is hostile. One fetch began 200n delays of that: 22 s between sites.
-2. One stall of any process makes followers fetch from several seats at once. Some stall came more often than every 22 s.
+2. One stall of any process makes followers fetch from several seats at once. In slow motion the stall was the start of the load. On separate machines we saw only the count of blocks, and take the cause to be the same.
 3. A far follower's summary always reaches the leader after the proposal, so all of its batches looked missing. The leader sent 1,229 copies a second, 50 MB, on the links that carry votes. Five followers each decoded and hashed 160 to 300 of them, and dropped them.
 4. All seats' batches come to 30 MB a second, and a follower's copies may take 16. So they ran out, always for the last seats in a block. Those seats' tips then had to be certified by 2f + 1.
 5. That took 12 ms longer, and a second block. Every slot had one with the lanes of seats 0 to 3, and one with those of 4 to 6.
@@ -28,7 +28,7 @@ A door that withholds batches cannot be told from one that is late, except by ho
 | A larger allowance | Argued. It would end the second block, and send even more |
 
 ## Measured
-One cluster in slow motion, on six cores of a busy machine, with the rule switched every 0.6 s. The old rule was played by copying for all seats, which is the state that it reached in all three runs that counted messages. Each cell has three stretches.
+One cluster in slow motion, on six cores of a busy machine, with the rule switched every 0.6 s. The old rule was played by copying for all seats, which is the state that it reached in both runs that counted messages. Each cell has three stretches.
 
 | | Old | New |
 |---|---|---|

@@ -19,7 +19,7 @@ It gave 50 and 51% for the code that took 47 to 53% on separate machines, with m
 Other work on the machine moved one build's figure between 38 and 47%. So small changes were switched on and off at random in each of 540 slots of one run, and their gains found by regression.
 
 ## Where the time went
-From 6,650 samples of all seven seats. A limit is a count at 42 blocks a second times a cost with warm caches, and is an estimate.
+From 6,650 samples of all seven seats, roughly grouped. The first row is what the others leave. A limit is a count at 42 blocks a second times a cost with warm caches, and is an estimate.
 
 | Cause | % of a core | Limit |
 |---|---|---|
