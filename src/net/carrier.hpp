@@ -27,6 +27,10 @@ struct CarrierRules {
   // Without one it runs on the logic's, which saves two wake-ups for each message that is answered. Only the
   // pace then bounds what a connection can make the logic's thread do.
   bool has_own_thread = true;
+  // If given, delivery goes on beyond its slice while more accounts than this have messages, since one of them is
+  // honest. With one slice in each turn, a logic that is short of time falls behind them without bound.
+  // It needs a carrier without a thread, which reads nothing more meanwhile.
+  std::optional<std::size_t> faulty_accounts;
   // Of that thread.
   Duration least_turn{};  // see EventLoop, for the next two as well
   Duration slot{};
@@ -59,7 +63,7 @@ class Carrier {
 
   Carrier(std::string name, EventLoop& logic, const CarrierRules& rules, Handlers handlers)
       : logic_(logic), rules_(rules), handlers_(std::move(handlers)), inbox_(rules.inbox) {
-    KEELHOLD_ASSERT(rules.has_own_thread || rules.pace);
+    KEELHOLD_ASSERT(rules.has_own_thread ? !rules.faulty_accounts : rules.pace.has_value());
     if (rules.has_own_thread) thread_.emplace(std::move(name), rules.priority);
     on_own_loop([this] {
       if (thread_) {
@@ -236,8 +240,12 @@ class Carrier {
         event ? handlers_.on_message(id, std::move(*event)) : handlers_.on_closed(id, event.error());
       }
       if (!more) return;
-    } while (logic_.now() < slice_end);
+    } while (logic_.now() < slice_end || has_honest_message());
     logic_.before_poll(while_alive(&Carrier::deliver));
+  }
+
+  bool has_honest_message() const {
+    return rules_.faulty_accounts && inbox_.has_items_of_more_than(*rules_.faulty_accounts);
   }
 
   // On the carrier's thread, if it has one.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <list>
 #include <map>
@@ -36,6 +37,14 @@ class FairInbox {
   bool empty() const { return turns_.empty(); }
 
   bool is_full() const { return total_cost_ >= limits_.total_cost; }
+
+  // It looks at every source that has an item.
+  bool has_items_of_more_than(std::size_t accounts) const {
+    boost::unordered_flat_set<Account> seen;
+    return std::ranges::any_of(queues_, [&](const auto& one) {
+      return seen.insert(one.second.account).second && seen.size() > accounts;
+    });
+  }
 
   // Makes room in a full inbox: `last` takes the place of all the items of the source that has the most
   // waiting, in the account that has the most. So it gains an account nothing to spread its items thinly.

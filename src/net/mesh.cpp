@@ -31,6 +31,12 @@ constexpr CarrierRules urgent_rules(ReadingPace pace) {
   return rules;
 }
 
+CarrierRules vote_rules(const Cluster& cluster) {
+  CarrierRules rules = urgent_rules(pace_of_replicas(cluster));
+  rules.faulty_accounts = cluster.f();
+  return rules;
+}
+
 // A replica's links to doors carry nearly all of its bytes, and most of its packets. No vote waits for those.
 constexpr CarrierRules lane_rules() {
   CarrierRules rules = urgent_rules(pace_of_doors);
@@ -117,7 +123,7 @@ struct Mesh::State {
     if (own.role == Role::door) add_carriers(urgent_rules(pace_of_results), bulk_rules(pace_of_history));
     if (own.role != Role::replica) return;
     add_carriers(bulk_rules(pace_of_history), std::nullopt);
-    add_carriers(urgent_rules(pace_of_replicas(cluster)), bulk_rules(pace_of_bulk));
+    add_carriers(vote_rules(cluster), bulk_rules(pace_of_bulk));
     add_carriers(from_doors(lane_rules()), from_doors(bulk_rules(pace_of_queries)));
   }
 
