@@ -7,6 +7,7 @@ namespace keelhold {
 namespace {
 
 constexpr Duration first_repeat_min = 4ms;
+constexpr int round_trips_between_resends = 2;
 
 }  // namespace
 
@@ -207,25 +208,38 @@ void Views::announce() {
 // Votes go again to all while any replica stands still: the one that is stuck may be waiting for a commit
 // vote from another, which lacks a prepare vote from a third. Proposals are long, and go only to those
 // who stand still, or a faulty seat could have the links between honest ones filled with them.
+//
+// A seat gets nothing again until it has had time to read the last resend, and to answer. One that is slow
+// rather than cut off would otherwise be sent more while the cluster waits for it than while it keeps up.
 void Views::resend() {
   const Time now = context_.now();
   Member& self = members_[context_.seat()];
   self.progress.decided = agreement_.decided();
   self.heard_at = now;
   std::optional<Height> stuck_at;
+  SeatSet due;
   for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
     Member& member = members_[seat];
     const Progress& progress = member.progress;
+    const Duration pause = round_trips_between_resends * context_.gauge.latest(seat);
+    due[seat] = seat != context_.seat() && member.resent_at + pause <= now;
     if (member.heard_at + silence < now) continue;
     if (progress.decided == member.decided_a_beat_ago) {
       stuck_at = std::min(stuck_at.value_or(progress.decided), progress.decided);
-      if (seat != context_.seat()) agreement_.resend_proposals(seat, progress.decided);
+      if (due[seat]) agreement_.resend_proposals(seat, progress.decided);
     }
     member.decided_a_beat_ago = progress.decided;
     const bool lacks_new_view = progress.view < view_ || (progress.view == view_ && !progress.in_view);
-    if (own_new_view_ && seat != context_.seat() && lacks_new_view) context_.send(seat, *own_new_view_);
+    if (own_new_view_ && lacks_new_view && due[seat]) {
+      context_.send(seat, *own_new_view_);
+      member.resent_at = now;
+    }
   }
-  if (stuck_at) agreement_.resend_above(*stuck_at);
+  if (!stuck_at) return;
+  agreement_.resend_above(*stuck_at, due);
+  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
+    if (due[seat]) members_[seat].resent_at = now;
+  }
 }
 
 }  // namespace keelhold

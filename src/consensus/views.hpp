@@ -51,6 +51,7 @@ class Views {
     Progress progress;
     Time heard_at;
     Height decided_a_beat_ago;
+    Time resent_at;
     std::optional<SignedViewChange> change;  // for a view that this replica leads
   };
 
