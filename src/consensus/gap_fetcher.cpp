@@ -10,6 +10,7 @@ constexpr Duration hedged_burst = 50ms;
 // A batch that was listed and never prepared may be lost for good. After this many rounds of all seats, it is
 // asked for only on the beat.
 constexpr std::size_t quick_rounds = 4;
+constexpr std::size_t max_doublings = 3;
 
 }  // namespace
 
@@ -23,6 +24,7 @@ void GapFetcher::on_filled(const Batch& batch) {
 
 Time GapFetcher::poll(Lane& lane) {
   Time wake = never;
+  if (!lane.gaps().empty()) had_gap_at_[lane.executed().lane.seat] = context_.now();
   for (auto& [name, gap] : lane.gaps()) {
     if (const SeatSet sources = choose_sources(gap); sources.any()) {
       const auto& [id, digest] = name;
@@ -30,11 +32,22 @@ Time GapFetcher::poll(Lane& lane) {
       context_.send(sources, FetchBatches{context_.terms.epoch, lane.vouched_below(id), tip});
       gap.asked |= sources;
       const bool is_quick = ++gap.times_asked < quick_rounds * context_.cluster.seats();
-      gap.ask_at = context_.now() + (is_quick ? min_retry : beat) + 2 * context_.gauge.delay();
+      // Once an honest holder has been asked in vain, its reply is probably only late, and others queue
+      // behind it.
+      const std::size_t needed = context_.cluster.blocking_set();
+      const std::size_t doublings = std::clamp(gap.asked.count(), needed, needed + max_doublings) - needed;
+      gap.ask_at = context_.now() + (is_quick ? min_retry : beat) + (2 << doublings) * context_.gauge.delay();
     }
     wake = std::min(wake, gap.ask_at);
   }
   return wake;
+}
+
+// Hostile writers leave gaps in the lanes of f seats at most. With more, it is this replica that is short of
+// time.
+bool GapFetcher::is_overloaded() const {
+  const auto is_recent = [since = context_.now() - beat](Time time) { return time >= since; };
+  return std::cmp_greater(std::ranges::count_if(had_gap_at_, is_recent), context_.cluster.f());
 }
 
 // In the end every seat is asked: a writer can stop those who hold a batch from listing it, by opening
@@ -44,7 +57,7 @@ SeatSet GapFetcher::choose_sources(Lane::Gap& gap) {
   const Seat seats = context_.cluster.seats();
   const bool is_due = gap.ask_at <= now;
   // A holder that is named while a request is out is asked at once.
-  const bool hedges = (is_due || gap.asked.any()) && hedged_bytes_.allows(now);
+  const bool hedges = (is_due || gap.asked.any()) && hedged_bytes_.allows(now) && !is_overloaded();
   SeatSet sources;
   for (std::size_t step = 1, from = last_holder_; step <= seats; ++step) {
     const auto seat = static_cast<Seat>((from + step) % seats);

@@ -15,6 +15,8 @@ constexpr std::size_t bulk_operations = limits::operations_per_request / 2;
 constexpr Duration backlog_step = 192ms;
 // Replicas take only two new runs a second.
 constexpr Duration patience_when_full = 1s;
+// A replica that gets nothing from the writer for longer still fetches the batches that are proposed.
+constexpr Duration max_resend_pause = 1600ms;
 
 }  // namespace
 
@@ -110,8 +112,7 @@ std::optional<LaneQuery> LaneWriter::take_query() {
 }
 
 std::vector<SharedBatch> LaneWriter::on_report(Seat from, const LaneReport& report) {
-  std::vector<SharedBatch> lacking;
-  if (report.epoch != epoch_ || report.lane != lane()) return lacking;
+  if (report.epoch != epoch_ || report.lane != lane()) return {};
   Replica& replica = replicas_[from];
   replica.executed = report.executed;
   std::vector<BatchId> executed;
@@ -119,13 +120,28 @@ std::vector<SharedBatch> LaneWriter::on_report(Seat from, const LaneReport& repo
   for (const Replica& one : replicas_) executed.push_back(one.executed);
   on_executed({epoch_, nth_highest(std::move(executed), cluster_.weak_quorum())});
 
-  if (report.sent.run != end_.run) return lacking;
+  if (report.sent.run != end_.run) return {};
   if (report.forgery) check(replica, *report.forgery);
   // A link keeps its order, so what was sent before the query and has not arrived is lost.
-  if (report.received >= report.sent.number || !std::exchange(replica.may_resend, false)) return lacking;
+  if (report.received >= report.sent.number || !std::exchange(replica.may_resend, false)) return {};
+  return batches_to_resend(replica, report);
+}
+
+std::vector<SharedBatch> LaneWriter::batches_to_resend(Replica& to, const LaneReport& report) {
+  const Time now = runtime_.now();
+  const bool lacks_resent = BatchId{end_.run, report.received} < to.resent_through;
+  u64 after = report.received;
+  if (lacks_resent && now < to.resend_all_at) {
+    after = to.resent_through.number;
+  } else {
+    to.resend_pause = lacks_resent ? std::min(2 * to.resend_pause, max_resend_pause) : beat / 2;
+    to.resend_all_at = now + to.resend_pause;
+  }
+  std::vector<SharedBatch> lacking;
   std::ranges::copy_if(unexecuted_, std::back_inserter(lacking), [&](const SharedBatch& batch) {
-    return batch->number > report.received && batch->number <= report.sent.number;
+    return batch->number > after && batch->number <= report.sent.number;
   });
+  to.resent_through = std::max(to.resent_through, report.sent);
   return lacking;
 }
 

@@ -50,10 +50,15 @@ class LaneWriter {
     BatchId executed;
     u64 forgery_heard_in = 0;  // the last batch of this run that it has complained of
     bool may_resend = false;   // once for each query
+    // What it was last sent again may still lie unread behind older queries, each of which reports it missing.
+    BatchId resent_through;
+    Time resend_all_at;
+    Duration resend_pause{};  // doubles while it lacks what it was sent again
   };
 
   ClockSlots slots() const;
   std::vector<SharedBatch> start_run();
+  std::vector<SharedBatch> batches_to_resend(Replica& to, const LaneReport& report);
   void check(Replica& from, const Forgery& forgery);
 
   const Cluster& cluster_;

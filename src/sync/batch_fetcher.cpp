@@ -207,7 +207,7 @@ Time BatchFetcher::ask_for_front(Height peers_executed) {
   const Range gap = first_gap(front());
   if (missing_since_ == never || gap.begin != front()) return never;
   const Time now = process_.now();
-  const bool is_far_behind = peers_executed > executed_ + 2 * limits::pipeline_depth;
+  const bool is_far_behind = peers_executed > executed_ + limits::pipeline_depth;
   const Duration wait = is_far_behind ? Duration{} : least_retry + 3 * process_.gauge.delay();
   if (const Time due = std::max(missing_since_ + wait, retry_at_); now < due) return due;
   if (!ask(gap, peers_executed)) return now + least_retry;
