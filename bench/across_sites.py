@@ -169,6 +169,19 @@ def read_meter(script: Script, roots: list[Process], cores: list[int], seconds: 
     return readings
 
 
+def play_to_the_end(script: Any, options: argparse.Namespace, bench: subprocess.Popen[bytes], timeline: Path, log: Path) -> dict[str, Any]:
+    """Returns bench's figures, and `hostile_acts`."""
+    try:
+        script.play(options.steps, bench, timeline)
+        said = bench.communicate(timeout=options.seconds + OVERTIME_S)[0]
+    finally:
+        bench.kill()
+        acts = script.stop()
+    assert b'"offered"' in said, f"bench ended with {bench.returncode}: {said!r} {log.read_text()[-1000:]}"
+    assert acts or not script.hostile_seats, "the attack never acted"
+    return {**json.loads(said), "hostile_acts": acts}
+
+
 def offer_load(cluster: Cluster, options: argparse.Namespace, cores: list[int], relays: list[int]) -> tuple[dict[str, Any], Readings]:
     timeline, log, status = cluster.home / "timeline", cluster.home / "bench.log", cluster.status()
     own_cores = sorted(set(cores) - os.sched_getaffinity(0))
@@ -178,21 +191,14 @@ def offer_load(cluster: Cluster, options: argparse.Namespace, cores: list[int], 
     agents = [Process.of(host["agent_pid"]) for seat in status["seats"] for host in seat["hosts"]]
     script: Any = Script(cluster, options.gateways)  # type: ignore[no-untyped-call]
     with log.open("w") as errors, subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors) as bench, ThreadPoolExecutor(1) as pool:
-        try:
-            roots = [*agents, *map(Process.of, (bench.pid, *relays, *(seat["warden_pid"] for seat in status["seats"])))]
-            readings = pool.submit(read_meter, script, roots, cores, options.seconds)
-            with stalling_hosts(agents if options.stall_gap else [], options.stall_gap):
-                script.play(options.steps, bench, timeline)
-                said = bench.communicate(timeout=options.seconds + OVERTIME_S)[0]
-        finally:
-            bench.kill()
-            acts = script.stop()
-    assert b'"offered"' in said, f"bench ended with {bench.returncode}: {said!r} {log.read_text()[-1000:]}"
-    assert acts or not script.hostile_seats, "the attack never acted"
+        roots = [*agents, *map(Process.of, (bench.pid, *relays, *(seat["warden_pid"] for seat in status["seats"])))]
+        readings = pool.submit(read_meter, script, roots, cores, options.seconds)
+        with stalling_hosts(agents if options.stall_gap else [], options.stall_gap):
+            figures = play_to_the_end(script, options, bench, timeline, log)
     views = max((seat.get("view_changes") or 0 for seat in cluster.json("status", check=False).get("seats", [])), default=0)
     voters = [seat for seat in range(cluster.replicas) if seat not in script.hostile_seats]
     floors = min((sorted(options.layout.floor_ms(voters, leader, door) for door in voters) for leader in voters), key=sum)
-    return json.loads(said) | {"view_changes": views, "hostile_acts": acts, "floor_ms": [floors[0], floors[-1]]}, readings.result()
+    return figures | {"view_changes": views, "floor_ms": [floors[0], floors[-1]]}, readings.result()
 
 
 def print_stages(figures: dict[str, Any]) -> None:

@@ -23,7 +23,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from across_sites import OVERTIME_S, SETTLE_S, STEP_S, print_stages, raise_ledger_version
+from across_sites import OVERTIME_S, SETTLE_S, STEP_S, play_to_the_end, print_stages, raise_ledger_version
 from suite.layout import FreshCluster, Layout, laid_out
 from suite.meter import Meter
 from suite.script import ACTIONS, Script
@@ -126,16 +126,9 @@ def offer_load(cluster: Cluster, options: argparse.Namespace) -> tuple[dict[str,
     script: Any = Script(cluster, options.gateways)  # type: ignore[no-untyped-call]
     with (slowed([agent for seat in options.slow for agent in agents[seat]], options.speed), log.open("w") as errors,
           subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors) as bench, ThreadPoolExecutor(1) as pool):
-        try:
-            began = pool.submit(report_as_it_goes, cluster, script, [Process.of(bench.pid), *sum(agents.values(), [])], options.seconds)
-            script.play(options.steps, bench, timeline)
-            said = bench.communicate(timeout=options.seconds + OVERTIME_S)[0]
-        finally:
-            bench.kill()
-            acts = script.stop()
-    assert b'"offered"' in said, f"bench ended with {bench.returncode}: {said!r} {log.read_text()[-1000:]}"
-    assert acts or not options.hostile, "the attack never acted"
-    return json.loads(said), began.result()
+        began = pool.submit(report_as_it_goes, cluster, script, [Process.of(bench.pid), *sum(agents.values(), [])], options.seconds)
+        figures = play_to_the_end(script, options, bench, timeline, log)
+    return figures, began.result()
 
 
 def print_rebuilds(logs: SeatLogs, options: argparse.Namespace) -> None:
