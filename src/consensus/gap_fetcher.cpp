@@ -32,10 +32,8 @@ Time GapFetcher::poll(Lane& lane) {
       context_.send(sources, FetchBatches{context_.terms.epoch, lane.vouched_below(id), tip});
       gap.asked |= sources;
       const bool is_quick = ++gap.times_asked < quick_rounds * context_.cluster.seats();
-      // Once an honest holder has been asked in vain, its reply is probably only late, and others queue
-      // behind it.
-      const std::size_t needed = context_.cluster.blocking_set();
-      const std::size_t doublings = std::clamp(gap.asked.count(), needed, needed + max_doublings) - needed;
+      // In an overload the reply is probably only late, and others would queue behind it.
+      const std::size_t doublings = is_overloaded() ? std::min(gap.times_asked - 1, max_doublings) : 0;
       gap.ask_at = context_.now() + (is_quick ? min_retry : beat) + (2 << doublings) * context_.gauge.delay();
     }
     wake = std::min(wake, gap.ask_at);

@@ -68,15 +68,15 @@ TEST_F(LateReplica, AsksOneHolderOnceMoreSeatsLanesHaveGaps) {
   EXPECT_EQ(total(), f * (f + 1) + writers - f);
 }
 
-TEST_F(LateReplica, WaitsEverLongerOnceItHasAskedAnHonestHolderInVain) {
+TEST_F(LateReplica, WaitsEverLongerForRepliesOnceMoreSeatsLanesHaveGaps) {
   count_by_recipient<FetchBatches>();
-  miss_batches_of(1);
-  settle(3 * gauge.delay());
-  counts = {};
-  settle(2 * gauge.delay());
-  EXPECT_EQ(total(), 0);
+  constexpr Seat writers = 5;
+  miss_batches_of(writers);
   settle(20 * gauge.delay());
-  EXPECT_GT(total(), 0);
+  counts = {};
+  settle(40 * gauge.delay());
+  EXPECT_GE(total(), writers);
+  EXPECT_LE(total(), 3 * writers);
 }
 
 TEST_F(LateReplica, AsksForNoSingleBatchWhileItIsBehind) {
