@@ -72,14 +72,20 @@ inline bool is_bulk(const PeerMessage& message) {
 // each process reads 1,000 look-ups a second from f seats together, or half as many requests for copies. That
 // is what a vault serves. Fewer would hold an honest replica's searches up behind those that find nothing,
 // which go to every seat.
+//
+// A replica's heartbeat is the only message on the link for votes that is always answered.
 class RequestPrices {
  public:
+  // Twenty times as many are read as are sent, and those of a pause that a link outlasts need no rest.
+  static constexpr Duration heartbeat = 2500us;
+
   RequestPrices() = default;
   RequestPrices(const Cluster& cluster, const LeaseTerms& reader, const LeaseTerms& sender)
       : look_up_(sender.seat != reader.seat ? 1ms * static_cast<Duration::rep>(cluster.f()) : 0ms),
         copy_(sender.role == Role::replica ? 2 * look_up_ : 0ms) {}
 
   [[nodiscard]] Duration of(const PeerMessage& message) const {
+    if (std::get_if<Standing>(std::get_if<RecoveryMessage>(&message)) != nullptr) return heartbeat;
     const auto* history = std::get_if<HistoryMessage>(&message);
     if (std::get_if<LookUp>(history) != nullptr) return look_up_;
     const bool copies =
