@@ -18,7 +18,7 @@ class RequestTimeout {
   Duration get() const { return timeout_; }
   // When the other doors are asked. That is cheap, since they hold the question while they are no quicker. So
   // it does not wait for a timeout that is only a guess, nor for one that stalls may have left behind.
-  Duration ask_after() const { return std::min(timeout_, is_guess_ ? first_ask_ : latest_ask); }
+  Duration ask_after() const { return std::min(timeout_, answers_ == 0 ? first_ask_ : latest_ask); }
   // An answer that takes no longer is as quick as usual.
   Duration in_time() const {
     return answers_ == 0 ? timeout_ : std::clamp(2 * usual_, timeout_ / 4, timeout_);
@@ -31,7 +31,6 @@ class RequestTimeout {
   }
 
   void on_answer(Duration took) {
-    is_guess_ = false;
     answers_ = std::min(answers_ + 1, memory_);
     usual_ += (took - usual_) / std::min(answers_, took < usual_ / 4 ? 2 : 8);
     const Duration fitting = std::max(min, usual_ * 5 / 2 + slack);
@@ -42,7 +41,6 @@ class RequestTimeout {
 
   // No door has answered a late request within `waited`. The first time, that may have been a mere stall.
   void back_off(Duration waited) {
-    is_guess_ = false;
     timeout_ = std::min(2 * std::max(timeout_, timeout_ > 2 * prompt ? waited : 0us), max);
     if (answers_ > 0) answers_ = memory_;
   }
@@ -62,7 +60,6 @@ class RequestTimeout {
   static constexpr int answers_per_door = 16;
 
   int memory_;
-  bool is_guess_ = true;
   Duration first_ask_ = latest_ask;
   int answers_ = 0;  // the first few count for more
   Duration usual_{};
