@@ -6,9 +6,9 @@
 
 namespace keelhold {
 
-// What one replica process is charged for what it is sent again. An honest one asks again only for a reply that
-// was lost or late, so its repeats are few beside its first copies. Those therefore earn its repeats, and one
-// that asks for nothing else gets a tenth of the rate. See journal/what-a-flood-earns.md.
+// What one replica process is charged for what it is sent again. An honest one asks again only for a reply
+// that was lost or late, so its repeats are few beside its first copies. Those therefore earn its repeats,
+// and one that asks for nothing else gets a tenth of the rate. See journal/what-a-flood-earns.md.
 class RepeatPrice {
  public:
   static constexpr std::size_t times_dearer_if_earned = 20;
