@@ -51,15 +51,18 @@ The two that were taken out are in `alternatives/a-clock-that-stands-still.patch
 We had expected naps to save a fifth, in proportion to the turns. But a turn that closely follows another finds its caches warm, so those were the cheap ones.
 
 ## Together
-fe86f21e and the new code ran in turn, twice, on six cores of a machine with a load average of 110 to 200. The first had its four compilations, and the second only clang's.
+fe86f21e and the new code ran in turn, three times, on six cores of a machine with a load average of 80 to 200. The first had its four compilations, and the second only clang's. The new code's first run was audited, and every answer checked.
 
 | | fe86f21e | New | Ratio |
 |---|---|---|---|
-| The voting thread, % of a core | 48.2, 53.9 | 43.6, 43.6 | 0.90, 0.81 |
-| Its wake-ups a second, in the second pair | 2,954 | 1,935 | 0.66 |
-| The whole replica, in the second pair | 130 | 117 | 0.90 |
+| The voting thread, % of a core | 48.2, 53.9, 54.4 | 43.6, 43.6, 45.5 | 0.90, 0.81, 0.84 |
+| Its wake-ups a second, in the last two pairs | 2,954, 3,017 | 1,935, 2,089 | 0.66, 0.69 |
+| The whole replica, in the same | 130, 136 | 117, 119 | 0.90, 0.88 |
+| p50 / p99 in slow ms, in the same | 73 / 96, 84 / 115 | 76 / 122, 75 / 102 | Noise |
 
-Within one run, with all switches off and on, it was 59 against 44%: 0.74, with the two changes that were taken out, and with copying forced for all seats. **So 0.8 is about reached, but not shown between two builds, and 0.5 is missed.**
+**So these runs miss the target of 0.8, narrowly, and the goal of 0.5.** Within one run, with all switches off and on, it was 59 against 44%, or 0.74. But that had the two changes that were taken out, and forced copies for all seats.
+
+Latency at peak could not be timed on these cores. Four seats at 6,000 a second gave a p99 of 45 and 131 ms before, and 60 and 124 after, as the machine's load changed.
 
 ## What stands in the way
 The profile is flat, and no part that remains has a tenth. These were not built, and their gains are estimates from the profile.
