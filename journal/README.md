@@ -25,6 +25,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [A newcomer founds a cluster, and recovers it twice](a-newcomer-founds-and-recovers.md)
 - [A siege: strangers and hostile seats at once](a-siege.md)
 - [What a stolen warden adds, and other late finds](a-stolen-warden.md)
+- [A verdict at national size](a-verdict-at-national-size.md)
 - [The attacks that won](attacks-that-won.md)
 - [Auditing format 2, and resuming an audit](auditing-format-2.md)
 - [The baseline](baseline.md)
@@ -57,8 +58,10 @@ The developers, reviewers and testers that entries mention were language models.
 - [What the fixes since 87b95cb8 cost](the-cost-of-the-later-fixes.md)
 - [The first figures without dials, debts and the flood's limits together](the-first-figures-without-dials.md)
 - [A simulated attacker who moves between seats](the-moving-attacker.md)
+- [The national failure on one machine](the-national-failure-on-one-machine.md)
 - [The second national run](the-second-national-run.md)
 - [The size of 0.4.0, and why the manual did not shrink](the-size-of-0-4-0.md)
+- [The third national run](the-third-national-run.md)
 - [Where the time goes at full size](time-at-full-size.md)
 - [Trying files, officers and moves as a user](trying-files-officers-and-moves.md)
 - [Trying the last fixes of 0.4.0](trying-the-last-fixes.md)
@@ -82,6 +85,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Repairing a segment that no seat has whole](repairing-segments.md) (superseded)
 - [What a segment's file stores besides its entries](segment-file.md) (superseded)
 - [Stores on S3](stores-on-s3.md)
+- [Storing the journal's tail](storing-the-journals-tail.md)
 - [Taking turns at a segment](taking-turns-at-a-segment.md)
 - [Testing a backup](testing-a-backup.md)
 - [When all shards restart at once](when-all-shards-restart.md) (superseded)
@@ -127,6 +131,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Keeping a closed epoch closed against an attacker who moves](an-attacker-who-moves.md)
 - [Ceilings that payments do not meet](ceilings-for-paid-work.md)
 - [Making ordering cheap between sites](cheap-ordering-between-sites.md)
+- [A calm leader copied every batch](copies-in-a-calm-cluster.md)
 - [A failed read is not damage, and lost state is not lost votes](doubt-and-damage.md)
 - [Through lanes, or through the leader?](lanes-or-through-the-leader.md)
 - [One log, and what a sync costs](log-writes.md)
@@ -145,12 +150,14 @@ The developers, reviewers and testers that entries mention were language models.
 - [The floor between sites, and what lies above it](the-floor-between-sites.md)
 - [Where the ordering path lost its time](the-ordering-path.md)
 - [The roll call: asking the others before voting](the-roll-call.md)
+- [The voting thread's turns](the-voting-threads-turns.md)
 - [The way back of results](the-way-back-of-results.md)
 - [Thresholds with spare seats](thresholds-with-spare-seats.md)
 - [A view change that does not grow with the checkpoint interval](view-change-from-the-pipeline.md)
 - [Votes wait for two witnesses, and the marks are gone](votes-at-witnesses.md)
 - [A prepare vote that waits for no sync](votes-without-syncs.md)
 - [When to give up on a leader](watching-the-leader.md) (superseded)
+- [What a flood earns](what-a-flood-earns.md)
 - [What a flood is served](what-a-flood-is-served.md)
 - [What door processes cost](what-door-processes-cost.md)
 - [Who checks a gateway's signature](who-checks-a-signature.md)
@@ -171,9 +178,11 @@ The developers, reviewers and testers that entries mention were language models.
 - [Which thread does what](threads.md)
 
 ## Rebuilds
+- [A quicker rebuild and restart](a-quicker-rebuild-and-restart.md)
 - [A successor in an overload](a-successor-in-an-overload.md)
 - [A successor that was seated unheard](a-successor-seated-unheard.md)
 - [May a successor skip checkpoints?](a-successor-skips-a-checkpoint.md)
+- [glibc's allocator stays](glibcs-allocator-stays.md)
 - [Keeping the proof of a fork](keeping-the-proof-of-a-fork.md)
 - [Checkpoints that cost little, for 2 million accounts and for 100 million](large-state.md)
 - [Limiting network, disk and processors without privileges](limits-without-privileges.md)
@@ -193,6 +202,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [A change of rights is no new admission](a-change-of-rights-is-no-admission.md)
 - [A cheap executor](a-cheap-executor.md)
 - [What a flooding member may cost](a-flooding-member.md) (superseded)
+- [An executor that is late](an-executor-that-is-late.md)
 - [An unknown id is never dropped](an-unknown-id-is-never-dropped.md) (superseded)
 - [A gateway asks before its timeout](asking-before-the-timeout.md)
 - [An audit that cannot be misled, and does not stop the cluster](auditing.md)
@@ -208,6 +218,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Founding a ledger at the newest version](founding-at-the-newest-version.md)
 - [A door that answers for others](free-rides.md) (superseded)
 - [The HTTP gateway without an outbox](gateway-without-an-outbox.md)
+- [Hashing many messages](hashing-many-messages.md)
 - [Hedging a late request](hedging.md) (superseded)
 - [Holds of a revoked key, and of a limited one](holds-and-stolen-keys.md)
 - [The speed of the HTTP path](http-path-speed.md)

@@ -112,6 +112,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S431: After a surge on a starved machine, leases end](s431-a-surge-on-a-starved-machine-ends-leases.md)
 - [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
 - [S883: Slow syncs and packet loss stopped release 0.1.0](s883-slow-disks-and-lossy-links-rerun.md)
+- [S2940: One stall makes the leader copy every batch](s2940-one-stall-makes-the-leader-copy-every-batch.md)
 
 ## The ledger
 - [C361: New runs bring no checkpoint once the state has megabytes](c361-runs-bring-no-checkpoint.md)
@@ -120,6 +121,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S12: Runs bring too many checkpoints, or none](s12-runs-bring-too-many-checkpoints-or-none.md)
 - [S23: Runs of several seats bring a checkpoint every second](s23-runs-of-several-seats-bring-checkpoints.md)
 - [S430: An admission reads the whole journal](s430-an-admission-reads-the-whole-journal.md)
+- [S2900: After a raise to version 3, kept calls are indexed under a seed of zeros](s2900-kept-calls-under-a-seed-of-zeros.md)
 - [W450: An admission that was signed earlier undoes a stop order](w450-an-earlier-admission-undoes-a-stop.md)
 - [W667: A stopped key pays under another number, and a second stop is overruled](w667-two-gaps-in-stop-orders.md)
 - [W742: In a quiet cluster, expired holds keep their money](w742-expired-holds-keep-their-money.md)
@@ -659,10 +661,20 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 ## Crashes and security holes
 - [C2352: `recover --into` turns fresh hosts off](c2352-recover-into-turns-fresh-hosts-off.md)
 
+## Stalls by hostile seats
+- [S2920: A slow replica is buried in repeats, and beside f hostile seats payments stop](s2920-a-slow-replica-is-buried-in-repeats.md)
+- [S2950: A gateway that has timed no answer waits 800 ms at a silent door](s2950-a-doubled-guess-delays-the-question.md)
+
 ## Rebuilds that stop
 - [R2701: A host that is silent for three seconds costs a vault its fresh host](r2701-a-brief-silence-costs-the-fresh-host.md)
+
+## Requests that are never answered
+- [G2970: An audit of a national ledger gives no verdict](g2970-an-audit-of-a-national-ledger-gives-no-verdict.md)
 
 ## Faults in tests and guides
 - [T2700: `up --history` times out, since each object takes eight syncs](t2700-a-first-store-takes-eight-syncs-an-object.md)
 - [T2702: A starved `status` calls sound wardens silent](t2702-a-starved-status-blames-the-wardens.md)
 - [T2703: All tests' servers and loads share one process's part of the CPU](t2703-all-tests-share-one-session.md)
+- [T2980: The two-faced attack silences itself before it begins](t2980-the-two-faced-attack-silences-itself.md)
+- [T2981: Tests rely on seat 0, which no longer leads a new cluster](t2981-tests-take-seat-0-for-the-leader.md)
+- [T2982: The tests of a restore assume that a kill leaves no gap in a store](t2982-a-kill-leaves-a-gap-in-a-store.md)
