@@ -38,6 +38,21 @@ The short case, one run each, with each change on top of those above it. The mac
 | Over 8 blocks behind, no single batches are fetched, and the executor runs ahead. Doors double their pause between copies | 6.3; 27 | **No gain in the waits.** While it was behind, batches from honest peers fell from 2 to 5 MB a second to under 1. But within 8 blocks they still came at 3 to 8 |
 | With gaps in more than f seats' lanes, one holder is asked, and timeouts double | 4.5; 15 | No stop after the first. It settled about what was offered |
 
+Then all of them together, against the same tree without them, in turn. Both had a cheaper voting thread and [fewer copies](copies-in-a-calm-cluster.md) by then.
+
+| The short case, a run of 35 s; one of 30 | Without | With |
+|---|---|---|
+| Unanswered 30 s after the load | 134,769; 47,998 | 0; 0 |
+| p50, s | 9.2; 25 | 7.3; 3.1 |
+| p99, s | 50; 41 | 25; 13 |
+| The longest time without any answer, s | 24; 8.4 | 2.9; 11.7 |
+
+The first run with the changes was audited, and every answer checked. Their cost to a calm cluster was not measured.
+
+**One ordered rebuild** took 20.6 s to its first vote at 70fe53de, against 39.1 at fe86f21e: fetch 9.1 against 20.1, and replay with the drain 10.8 against 18.4. That is one run each, on 8 saturated cores.
+
+    bench/slow_seat.py --attacks none --slow none --rate 60000 --batch 10 --gateways 2000 --seconds 55 --rebuild-period 16m --ledger-version 3 --at 15 rebuild:2 --unchecked
+
 **Wrong guesses.** That the slow replica lacked time to execute. That it was the flood's own cost: that mattered only by taking the votes' share of each turn.
 That any gap's timeout may double once f+1 seats have been asked: hostile doors can bring that about, and `SoakHeavySplitDoors.ThatWriteForFollowersAloneDeposeNobody` failed.
 
