@@ -69,19 +69,12 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W2411: A window's file breaks NACHA's rules, and drops what was sent](w2411-a-windows-file-breaks-nachas-rules.md)
 - [W2452: A cent under a former key fails every export](w2452-a-cent-under-a-former-key-fails-every-export.md)
 - [W2500: The C++ library pays a key from before the upgrade again, if it is a hash](w2500-the-library-pays-an-old-hashed-key-again.md)
-- [W2509: A good envelope is shown as `unreadable`](w2509-a-good-envelope-is-called-unreadable.md)
-- [W2800: A backup lacks up to a day of a quiet ledger](w2800-a-backup-lacks-a-quiet-day.md)
 - [W2801: After a restore, a lost window's number names other payments](w2801-a-lost-window-is-filled-again.md)
 - [W2802: A lost capture cannot be repeated, if its hold ran out in the outage](w2802-a-lost-capture-cannot-be-repeated.md)
 - [W2803: A cluster that is only cut off gets a twin](w2803-a-cut-off-cluster-gets-a-twin.md)
 - [W2804: A NACHA file's name alone decides whether it is new](w2804-a-nacha-files-name-alone-decides.md)
 - [W2808: A store whose reads hang is called complete](w2808-a-store-whose-reads-hang-is-called-complete.md)
 - [W2815: One cut-off site is reported as an outage](w2815-a-cut-off-site-is-called-an-outage.md)
-- [W2816: One site's clock ends every member's short holds](w2816-one-sites-clock-ends-holds.md)
-- [W2817: A leap of the clocks costs a later day its checkpoint](w2817-a-leap-costs-a-day-its-checkpoint.md)
-- [W2818: For a minute after a routing number is passed on, a payment to it is declined for good](w2818-a-passed-on-routing-number-declines-payments.md)
-- [W2822: A damaged checkpoint is never repaired](w2822-a-damaged-checkpoint-is-never-repaired.md)
-- [W2825: A search takes false returns for returns](w2825-a-search-takes-false-returns-for-returns.md)
 
 ## Ordering
 - [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md)
@@ -113,6 +106,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S510: Hosts that stall cost honest leaders their place](s510-stalling-hosts-depose-honest-leaders.md)
 - [S883: Slow syncs and packet loss stopped release 0.1.0](s883-slow-disks-and-lossy-links-rerun.md)
 - [S2940: One stall makes the leader copy every batch](s2940-one-stall-makes-the-leader-copy-every-batch.md)
+- [W2816: One site's clock ends every member's short holds](w2816-one-sites-clock-ends-holds.md)
 
 ## The ledger
 - [C361: New runs bring no checkpoint once the state has megabytes](c361-runs-bring-no-checkpoint.md)
@@ -322,6 +316,8 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W1322: Junk hides an object in a bucket](w1322-junk-hides-an-object-in-a-bucket.md)
 - [W1581: The guide says that any damage to a segment fails a backup's test](w1581-the-guide-says-that-all-damage-fails-a-backup.md)
 - [W2106: A proxy's page leaves a hole in the day's checkpoint](w2106-a-proxys-page-leaves-a-hole-in-a-checkpoint.md)
+- [W2817: A leap of the clocks costs a later day its checkpoint](w2817-a-leap-costs-a-day-its-checkpoint.md)
+- [W2822: A damaged checkpoint is never repaired](w2822-a-damaged-checkpoint-is-never-repaired.md)
 
 ## Gateways and clients
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)
@@ -394,7 +390,9 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W2020: A call that was refused for its key's rights pays later](w2020-a-call-refused-for-its-rights-pays-later.md)
 - [W2501: A call that threw "did nothing" pays](w2501-a-call-that-threw-pays.md)
 - [W2508: The id of an `unknown` payment never leads to its verdict](w2508-a-pending-id-never-finds-its-payment.md)
+- [W2509: A good envelope is shown as `unreadable`](w2509-a-good-envelope-is-called-unreadable.md)
 - [W2512: One hostile door makes a credit look like the member's own call](w2512-a-door-makes-a-credit-look-like-an-own-call.md)
+- [W2818: For a minute after a routing number is passed on, a payment to it is declined for good](w2818-a-passed-on-routing-number-declines-payments.md)
 
 ## Commands and pay-file
 - [C2201: A withdrawal brings a dismissed officer back](c2201-a-withdrawal-brings-a-dismissed-officer-back.md)
@@ -537,6 +535,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W2303: A founding promises transfers that are lost](w2303-a-founding-promises-transfers-that-are-lost.md)
 - [W2306: Choosing again after `--accept-lost-history` founds a cluster without its history](w2306-choosing-again-drops-the-kept-stores.md)
 - [W2307: An abandoned `recover --keep-stores` spoils every store](w2307-an-abandoned-recovery-spoils-the-stores.md)
+- [W2800: A backup lacks up to a day of a quiet ledger](w2800-a-backup-lacks-a-quiet-day.md)
 
 ## Upgrades
 - [G867: A refused upgrade leaves no way on](g867-a-refused-upgrade-leaves-no-way-on.md)
@@ -657,6 +656,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W2453: An entry of characters is cut by bytes](w2453-an-entry-of-characters-is-cut-by-bytes.md)
 - [W2454: A stopped run of returns declines the rest](w2454-a-stopped-run-of-returns-declines-the-rest.md)
 - [W2455: A repeat lists earlier returns again](w2455-a-repeat-lists-earlier-returns-again.md)
+- [W2825: A search takes false returns for returns](w2825-a-search-takes-false-returns-for-returns.md)
 
 ## Crashes and security holes
 - [C2352: `recover --into` turns fresh hosts off](c2352-recover-into-turns-fresh-hosts-off.md)
