@@ -3,7 +3,7 @@
 Topic: Ordering
 
 **The problem.** Two flooding seats of seven took p99 at peak from 33 ms to 141 and 184. The aim was half of that. **It is not reached.**
-This entry has what the slowest requests wait for, two prices that went in, and the rules that lost. It follows [what a flood is served](what-a-flood-is-served.md).
+This entry has what the slowest requests wait for, two prices that were tried, of which one stayed, and the rules that lost. It follows [what a flood is served](what-a-flood-is-served.md).
 
 **Method.** `bench/trial.py --replicas 7 --seconds 20 --rebuild-period 20s --before attack:KIND:follower` on otherwise idle machines of 32 EPYC cores, with one compilation and no audit.
 [A probe](alternatives/flood-probe-and-switches.patch) read every thread's running and waiting time each 100 ms. Times are in ms, and **each figure is one run.** Equal runs differ by up to a factor of two, and by four if a hostile seat comes to lead.
@@ -24,16 +24,17 @@ This entry has what the slowest requests wait for, two prices that went in, and 
 - **A long `propose` came with changes of leader.** A hostile leader may be overdue for 110 ms, and its accomplice for as long again. That alone is 1% of a run of 20 s.
 - **Beside silent seats the worst moments are handshakes and checkpoints.** [The longest wait](bugs/s2950-a-doubled-guess-delays-the-question.md) touches too few requests to set p99.
 
-## What went in
+## Two prices
 | `flood-steadily`, on 06f3aafb | p50; p99 | Also |
 |---|---|---|
 | Neither rule | 30; 145 | Suppliers 0.4 cores, hostile replicas 3.4 |
-| First copies earn repeats (`sync/repeat_price`) | 30; 141 | Suppliers under 0.25, hostile replicas 3.2 |
+| [First copies earn repeats](alternatives/first-copies-earn-repeats.patch) | 30; 141 | Suppliers under 0.25, hostile replicas 3.2 |
 | And a heartbeat takes 2.5 ms of its link's pace | 26; 71 and 37; 115 | Voting threads 2.7 cores, from 2.9. Signature checks 1.2, from 0.9 |
 | Both, and the attack retuned to send false commit votes for heartbeats | 28; 112 | |
 
 - **Repeats** fall from 10 MB/s for each source to 1, plus a quarter of the first copies. That saves work, and **no latency that shows.** A tuned attacker still gets each block and checkpoint once from every source, and is forgotten if it rests for 10 s.
   A short block now costs its least length, since a slow replica under `bench/slow_seat.py` spent 17% of its voting thread walking over them. That part was not timed.
+  **This rule was taken out again,** since it [stopped a stalled successor's fetch for good](bugs/r2951-a-stalled-successor-never-finishes.md). The runs below still had it.
 - **Heartbeats** were the one message on the link for votes that is always answered. Much of the gain is that the attack, unchanged, now blocks its own link. Retuned, it wins most of that back: only the replies are gone for good.
 
 | In turn, without the probe: p99 (the longest wait) | fe86f21e | With these, and all else up to 659654bc |

@@ -47,8 +47,8 @@ class SeatLogs:
         return [self._rebuild(line, int(found[1])) for line, found in self.matching("warden", r"starting incarnation (\d+): ")]
 
     def ended_leases(self, seats: list[int]) -> int:
-        """Of replicas, doors and vaults."""
-        return sum(line.seat in seats for line, _ in self.matching("agent", r"killing the process .*: its lease ended"))
+        """Of replicas, doors and vaults. A process ends by itself then, so its agent may say nothing."""
+        return sum(line.seat in seats for line, _ in self.matching("warden", r".*: its lease ended$"))
 
     def deposed_leaders(self, seats: list[int]) -> Counter[str]:
         """The views, led by one of these seats, that they left for a later one in the same epoch: by the first reason given."""

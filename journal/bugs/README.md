@@ -251,6 +251,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [R2100: A kill leaves an empty folder, which `recover` takes for a missing volume](r2100-a-kill-leaves-an-empty-folder.md)
 - [R2104: The container program loses hosts, or leaves an intruder's files](r2104-the-container-program-loses-hosts.md)
 - [R2109: Turning fresh hosts off loses a host](r2109-turning-fresh-hosts-off-loses-a-host.md)
+- [R2951: A successor whose host has stalled never finishes its fetch](r2951-a-stalled-successor-never-finishes.md)
 - [S30: False signatures keep a warden from reading the clocks](s30-false-signatures-keep-wardens-busy.md)
 - [S461: A stolen warden's key uses up the connections to an honest seat](s461-a-stolen-warden-uses-up-a-links-dials.md)
 - [S990: Attested headers escape a warden's limit on checks](s990-headers-escape-a-wardens-limit-on-checks.md)

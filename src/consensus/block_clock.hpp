@@ -8,8 +8,8 @@ namespace keelhold {
 //
 // A follower refuses a proposal that is older than `max_age`, and prepares one only when its own clock has
 // reached the date, or f + 1 seats have prepared it: f + k + 1, if it is further ahead than right clocks may
-// differ. So a faulty leader cannot date a block later than every honest clock, and one site cannot date it far
-// ahead. An honest leader takes the latest date that a quorum has reached.
+// differ. So a faulty leader cannot date a block later than every honest clock, and one site cannot date it
+// far ahead. An honest leader takes the latest date that a quorum has reached.
 class BlockClock {
  public:
   // What honest clocks may differ by, and a second for the messages.

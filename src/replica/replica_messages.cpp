@@ -14,6 +14,8 @@ constexpr Duration quick_sync = 3ms;
 // When two processes dial each other at once, one may close the spare link before the other has the one that
 // stays. So the end of a younger link is no sign that its peer has died.
 constexpr Duration link_settles_after = 250ms;
+// An honest seat asks for a batch again only if the reply was lost, and the thread that votes must send it.
+constexpr std::size_t times_dearer_again = 20;
 // Finding a batch and framing it is as much work as sending this many bytes.
 constexpr std::size_t min_served_bytes = 2 * kib;
 
@@ -187,14 +189,13 @@ void Replica::on_lane_query(PeerId from, const Lease& writer, const LaneQuery& q
 void Replica::on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches& fetch) {
   Ordering* ordering = epochs().find(fetch.epoch);
   if (ordering == nullptr || !supplier_.may_serve(peer.lease)) return;
-  std::size_t new_bytes = 0;
-  std::size_t repeated_bytes = 0;
+  std::size_t bytes = 0;
   for (const SharedBatch& found : ordering->lanes().on_fetch(fetch)) {
     peers_.send(from, found);
     const bool is_again = ordering->lanes().served().add(found->digest(), peer.lease.terms.seat);
-    (is_again ? repeated_bytes : new_bytes) += std::max(found->bytes(), min_served_bytes);
+    bytes += std::max(found->bytes(), min_served_bytes) * (is_again ? times_dearer_again : 1);
   }
-  supplier_.charge(peer.lease, new_bytes, repeated_bytes);
+  supplier_.charge(peer.lease, bytes);
 }
 
 void Replica::on_caller_message(CallerId caller, ToDoor message) {

@@ -43,14 +43,16 @@ class SteadyFloods : public Attacks {
   bool hides_height = true;
 };
 
-TEST_F(SteadyFloods, GetATenthOfTheRateOnceTheirRepeatsAreUnearned) {
+// A successor whose host has stalled also repeats itself. If its replies came slower, it would give each up
+// and ask again, for ever.
+TEST_F(SteadyFloods, GetRepeatsAtARateThatStaysTheSame) {
   const FetchPiece fetch{next_from<Standing>(victim).value().checkpoints.at(0), 0};
-  EXPECT_GT(replies_in_a_second<Piece>(fetch, 1ms) * piece_bytes, 5 * mib);
   replies_in_a_second<Piece>(fetch, 1ms);
-  std::size_t bytes = 0;
-  for (int second = 0; second < 4; ++second) bytes += replies_in_a_second<Piece>(fetch, 1ms) * piece_bytes;
-  EXPECT_GT(bytes, 2 * mib);
-  EXPECT_LT(bytes, 6 * mib);
+  for (int second = 0; second < 4; ++second) {
+    const std::size_t bytes = replies_in_a_second<Piece>(fetch, 1ms) * piece_bytes;
+    EXPECT_GT(bytes, 5 * mib);
+    EXPECT_LT(bytes, 12 * mib);
+  }
 }
 
 // The honest seats' own heartbeats are among them.
