@@ -92,7 +92,11 @@ TEST_F(SalvagesOfUnstartedOldDisks, TheWitnessesShowALostBlock) {
 TEST_F(SalvagesOfUnstartedOldDisks, TheWitnessesShowThatMoreThanAPipelineIsLost) {
   roll_back_a_transfer(20);
   EXPECT_FALSE(says_complete(disks_and_witnesses_of({0, 1, 2, 3})));
-  EXPECT_TRUE(salvage_from(disks_and_witnesses_of({0, 1, 2, 3}), 0));
+  // The founding says so too, if operators go on all the same.
+  const auto trusting = salvage_from(disks_and_witnesses_of({0, 1, 2, 3}), 0);
+  ASSERT_TRUE(trusting) << trusting.error().message;
+  for (Seat seat = 0; seat < 4; ++seat)
+    EXPECT_THAT(trusting->descent.flaws, testing::Contains(LogFlaw{seat, LogFlaw::Kind::unfollowed}));
 }
 
 TEST_F(SalvagesOfUnstartedOldDisks, AreNotCompleteWithoutTheirWitnesses) {
