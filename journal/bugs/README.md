@@ -46,6 +46,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [S1380: Hidden lanes depose an honest leader at the furthest site](s1380-hidden-lanes-depose-a-far-leader.md)
 - [S1540: False roll calls bring a hostile seat the lead for good](s1540-false-roll-calls-win-the-lead.md)
 - [S1970: A spare door that feigns a short wait can win a new gateway's first race](s1970-a-false-usual-wait-wins-a-race.md)
+- [S3040: One very slow host beside f hostile seats makes waits of minutes](s3040-a-slow-host-makes-waits-of-minutes.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W20: A forged lock can hold a payment and a replacement that differs from it](w20-a-forged-lock-on-another-replacement.md)
 - [W53: A leader backdates entries](w53-a-leader-backdates-entries.md)
