@@ -265,7 +265,7 @@ class Salvager {
     RecoveryTerms terms{static_cast<u8>(cluster_.f()), ledger->state().counters().version,
                         ledger->state().delegation(), std::move(holes_)};
     return Salvaged{std::move(*ledger), descent, std::move(left_out), end, std::move(ahead), std::move(terms),
-                    has_gap_in_tail_};
+                    end_behind_gap_ > 0};
   }
 
  private:
@@ -390,7 +390,7 @@ class Salvager {
       return failure(
           "seat {} has no intact {}: copy its disks again, or add or trust another survivor. If it is lost "
           "everywhere, --accept-lost-history goes on from a later checkpoint, if that seat has one. To give up the "
-          "journal from there on, remove that segment and the later ones from the copy",
+          "journal from there on, remove that segment and all that is later from a copy of the store",
           *orders_.trusted, segment_name(sealed()));
     }
     if (versions.size() > 1)
@@ -403,13 +403,7 @@ class Salvager {
     const auto tail = stored_tail(cluster_, stores_of(remains_, seat), reenactment_.size());
     if (!tail) return in_context(fmt::format("the store of seat {}", seat), tail.error());
     const TailPart& joined = tail->joined;
-    has_gap_in_tail_ = tail->furthest > joined.end;
-    if (has_gap_in_tail_ && orders_.refuse_damage) {
-      return failure(
-          "this would recover {} entries, and seat {} has stored {}, but some between are missing or damaged: copy "
-          "its store again, or trust another seat. Only to give them up, add --accept-damage",
-          joined.end, seat, tail->furthest);
-    }
+    if (tail->furthest > joined.end) end_behind_gap_ = tail->furthest;
     if (joined.entries.empty()) return {};
     used_trust_ = true;
     KEELHOLD_TRY(take_entries(joined.entries));
@@ -429,12 +423,15 @@ class Salvager {
       if (!size && remains_.survivors.empty())
         return failure("{}: try again, or leave it out with --ignore-seat {}", size.error().message, seat);
     }
-    if (remains_.survivors.empty() && orders_.refuse_damage && orders_.trusted && ahead.contains(*orders_.trusted)) {
+    u64 shown = end_behind_gap_;
+    if (remains_.survivors.empty() && orders_.trusted && ahead.contains(*orders_.trusted))
+      shown = *ahead.at(*orders_.trusted);
+    if (shown > 0 && orders_.refuse_damage) {
       return failure(
-          "this would recover {} entries, and seat {} has a checkpoint with {}, from after a segment that is "
-          "missing: add a store that has it, or --accept-lost-history to keep that checkpoint's balances. "
-          "Only to give them up, add --accept-damage",
-          reenactment_.size(), *orders_.trusted, *ahead.at(*orders_.trusted));
+          "this would recover {} entries, and seat {} has stored {}, but some between are missing or damaged: "
+          "copy its store again, or add or trust another. If it has a checkpoint from after them, "
+          "--accept-lost-history keeps that one's balances. Only to give them up, add --accept-damage",
+          reenactment_.size(), *orders_.trusted, shown);
     }
     if (ahead.size() < cluster_.weak_quorum()) return {};
     for (const auto& one : ahead) KEELHOLD_TRY(one.second);
@@ -477,7 +474,7 @@ class Salvager {
   JournalPrefix proved_;
   bool used_trust_ = false;
   bool lacks_last_entry_ = false;
-  bool has_gap_in_tail_ = false;
+  u64 end_behind_gap_ = 0;  // of the trusted seat's tail
   std::map<Seat, u64> stores_ahead_;
   std::vector<Hole> holes_;
   Stragglers stragglers_;
@@ -499,9 +496,15 @@ Expected<Salvaged> salvage_stores(const Cluster& cluster, const SalvageOrders& o
   auto stored = newest_stored_state(cluster, remains, *orders.trusted, {}, orders.accept_lost_history);
   if (!stored) return in_context(fmt::format("the store of seat {}", *orders.trusted), stored.error());
   const auto is_trusted = [&](const Remains::HeldSegments& held) { return held.disk.seat == orders.trusted; };
-  if (!stored->state && std::ranges::none_of(remains.segments, is_trusted))
-    return failure("the store of seat {} has no intact checkpoint or segment of this cluster",
-                   *orders.trusted);
+  if (!stored->state && std::ranges::none_of(remains.segments, is_trusted)) {
+    // Until a segment is full, the tail is the whole journal.
+    const auto tail = stored_tail(cluster, stores_of(remains, *orders.trusted), 0);
+    if (!tail) return in_context(fmt::format("the store of seat {}", *orders.trusted), tail.error());
+    if (tail->joined.end <= cluster.first_entries()) {
+      return failure("the store of seat {} has no intact checkpoint or segment of this cluster",
+                     *orders.trusted);
+    }
+  }
   if (orders.accept_lost_history && !stored->state) {
     return failure("--accept-lost-history: the store of seat {} has no intact checkpoint: trust another seat",
                    *orders.trusted);

@@ -55,7 +55,7 @@ struct Salvaged {
   std::optional<EndOfStores> end_of_stores;
   std::vector<StoreAhead> stores_ahead;  // none if the logs prove the ledger complete
   RecoveryTerms terms;
-  bool has_gap_in_tail = false;  // the trusted seat's store has later entries, behind some that are lost
+  bool has_gap_in_tail = false;  // the trusted seat's tail shows later entries, and some of those are lost
 };
 
 // Hands `sink` every sealed segment, in order. Rather than guess, it fails, and says what the operators must

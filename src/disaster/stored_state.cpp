@@ -55,24 +55,6 @@ Expected<bool> any_has_pages(const OpenPages& pages, std::span<StoreReader* cons
   return found;
 }
 
-// The furthest end of a part that follows one of these sizes of the journal, in its segment. 0 without any.
-Expected<u64> tail_end(const Cluster& cluster, std::span<StoreReader* const> stores,
-                       const std::set<u64>& sizes) {
-  const auto is_ours = [&](const TailPart& part) { return part.cluster == cluster.id(); };
-  u64 end = 0;
-  u64 searched_to = 0;
-  for (const u64 size : sizes) {
-    const u64 through = size | (cluster.segment_entries() - 1);
-    if (std::exchange(searched_to, through) == through) continue;
-    for (StoreReader* store : stores) {
-      const auto last = last_tail_part(*store, std::max(size, end), through, is_ours);
-      KEELHOLD_TRY(last);
-      if (*last) end = (*last)->end;
-    }
-  }
-  return end;
-}
-
 Expected<std::optional<u64>> stored_size(const Cluster& cluster, const Remains& remains, Seat seat,
                                          const Trail& trail, bool accepts_loss, u64 recovered) {
   const auto stored = newest_stored_state(cluster, remains, seat,
@@ -81,12 +63,9 @@ Expected<std::optional<u64>> stored_size(const Cluster& cluster, const Remains& 
   const u64 checkpointed = stored->state ? stored->state->ledger().journal().size() : 0;
   const u64 known =
       std::max({checkpointed, recovered, trail.state ? trail.state->ledger().journal().size() : 0});
-  u64 in_segments = known;
-  for (const auto& [range, disk] : remains.segments) {
-    if (disk.seat == seat) in_segments = std::max(in_segments, range.end * cluster.segment_entries());
-  }
-  return tail_end(cluster, stores_of(remains, seat), {known, in_segments}).map([&](u64 end) {
-    return end > 0 || stored->state ? std::optional(std::max(end, checkpointed)) : std::nullopt;
+  return tail_reach(cluster, stores_of(remains, seat), known).map([&](u64 reach) {
+    if (reach > known) return std::optional(reach);
+    return stored->state ? std::optional(checkpointed) : std::nullopt;
   });
 }
 

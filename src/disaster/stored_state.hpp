@@ -20,8 +20,8 @@ struct StoredState {
 Expected<StoredState> newest_stored_state(const Cluster& cluster, const Remains& remains, Seat seat,
                                           Height min_height, bool accepts_loss = false);
 Expected<StateMachine> restore_checkpoint(const Cluster& cluster, const RankedCheckpoint& checkpoint);
-// How many entries each seat's stores have, if more than the trail: in that state, or in a tail that follows
-// it, the trail's, the seat's segments, or `recovered` entries. A store that cannot be read may have more.
+// How many entries each seat's stores have, if more than the trail: in that state, or by a tail that ends
+// beyond it, the trail's and `recovered` entries. A store that cannot be read may have more.
 std::map<Seat, Expected<u64>> stored_sizes(const Cluster& cluster, const Remains& remains, const Trail& trail,
                                            bool accepts_loss = false, u64 recovered = 0);
 std::vector<StoreReader*> stores_of(const Remains& remains, Seat seat);

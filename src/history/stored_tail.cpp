@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "history/entries.hpp"
 #include "history/stored_checkpoint.hpp"
@@ -9,7 +10,6 @@
 namespace keelhold {
 namespace {
 
-constexpr u8 tail_level = 1;
 // The largest segment has 256 MiB of entries.
 constexpr u64 max_part_bytes = 257 * mib;
 // Of one end. A broken checker can add any number.
@@ -50,12 +50,56 @@ Expected<std::vector<TailPart>> intact_parts_in(StoreReader& store, u64 folder, 
   return parts;
 }
 
+// `after`, if no part shows more.
+Expected<u64> reach_in(const Cluster& cluster, StoreReader& store, u64 after) {
+  std::set<u64, std::greater<>> folders;
+  KEELHOLD_TRY(store.list(ObjectKind::piece, tail_level, [&](const ObjectId& id) {
+    if (id.node.number > after) folders.insert(id.node.number / numbers_per_folder);
+    return true;
+  }));
+  for (const u64 folder : folders) {
+    const auto ids = parts_in(store, folder, after, ~u64{0});
+    KEELHOLD_TRY(ids);
+    for (const ObjectId& id : *ids) {
+      const auto part = read_part(id, store);
+      KEELHOLD_TRY(part);
+      if (!*part || (*part)->cluster == cluster.id()) return id.node.number;
+    }
+  }
+  return after;
+}
+
+ObjectId id_of(const TailPart& part, ByteView encoded) {
+  return {ObjectKind::piece, {tail_level, part.end}, sha256({encoded})};
+}
+
+// `parts` are sorted by their ends.
+Expected<TailPart> join(const Cluster& cluster, const std::vector<TailPart>& parts, u64 first) {
+  TailPart joined{cluster.id(), first, first};
+  std::vector<std::pair<ByteView, const TailPart*>> taken;
+  for (const TailPart& part : parts) {
+    if (part.first > joined.end) continue;
+    const std::vector<ByteView> entries = split_entries(part.entries, part.end - part.first).value();
+    for (u64 index = std::max(first, part.first); index < part.end; ++index) {
+      if (index >= joined.end) taken.emplace_back(entries[index - part.first], &part);
+      const auto& [entry, source] = taken[index - first];
+      if (std::ranges::equal(entry, entries[index - part.first])) continue;
+      return failure(
+          "{}* and {}* differ on entry {}: trust another seat, or restore from a copy without the false one",
+          key_prefix(id_of(*source, encode(*source))), key_prefix(id_of(part, encode(part))), index);
+    }
+    if (std::exchange(joined.end, part.end) < part.end) joined.journal_root = part.journal_root;
+  }
+  for (const auto& [entry, source] : taken)
+    joined.entries.insert(joined.entries.end(), entry.begin(), entry.end());
+  return joined;
+}
+
 }  // namespace
 
 WriteResult store_tail_part(const TailPart& part, StoreWriter& writer, StoreReader& reader) {
   const Bytes bytes = encode(part);
-  return store_and_read_back({ObjectKind::piece, {tail_level, part.end}, sha256({bytes})}, bytes, writer,
-                             reader);
+  return store_and_read_back(id_of(part, bytes), bytes, writer, reader);
 }
 
 Expected<std::optional<TailPart>> last_tail_part(StoreReader& store, u64 after, u64 through,
@@ -72,7 +116,19 @@ Expected<std::optional<TailPart>> last_tail_part(StoreReader& store, u64 after, 
   return std::nullopt;
 }
 
+Expected<u64> tail_reach(const Cluster& cluster, std::span<StoreReader* const> stores, u64 after) {
+  Expected<u64> reach = after;
+  for (StoreReader* store : stores) {
+    reach = reach_in(cluster, *store, *reach);
+    KEELHOLD_TRY(reach);
+  }
+  return reach;
+}
+
 Expected<StoredTail> stored_tail(const Cluster& cluster, std::span<StoreReader* const> stores, u64 first) {
+  // First, since a store in use may get another part meanwhile.
+  const auto reach = tail_reach(cluster, stores, first);
+  KEELHOLD_TRY(reach);
   const u64 through = first | (cluster.segment_entries() - 1);
   const u64 first_folder = first / numbers_per_folder;
   std::vector<TailPart> parts;
@@ -89,17 +145,9 @@ Expected<StoredTail> stored_tail(const Cluster& cluster, std::span<StoreReader* 
   std::erase_if(parts, [&](const TailPart& part) { return part.cluster != cluster.id(); });
   std::ranges::sort(parts, {},
                     [](const TailPart& part) { return std::tie(part.end, part.first, part.journal_root); });
-  StoredTail tail{{cluster.id(), first, first}, parts.empty() ? first : parts.back().end};
-  TailPart& joined = tail.joined;
-  for (const TailPart& part : parts) {
-    if (part.first > joined.end || part.end == joined.end) continue;
-    const std::vector<ByteView> entries = split_entries(part.entries, part.end - part.first).value();
-    for (const ByteView entry : std::span(entries).subspan(joined.end - part.first))
-      joined.entries.insert(joined.entries.end(), entry.begin(), entry.end());
-    joined.end = part.end;
-    joined.journal_root = part.journal_root;
-  }
-  return tail;
+  return join(cluster, parts, first).map([&](TailPart&& joined) {
+    return StoredTail{std::move(joined), *reach};
+  });
 }
 
 }  // namespace keelhold

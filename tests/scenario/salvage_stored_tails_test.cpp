@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "cluster/store_check.hpp"
+#include "fakes/known_bug.hpp"
 #include "history/file_store.hpp"
 #include "history/stored_tail.hpp"
 #include "scenario/salvages.hpp"
@@ -53,6 +54,28 @@ class RestoredTails : public Salvages {
     return restored ? "" : restored.error().message;
   }
 
+  // Of the last part that ends before `end`.
+  TailPart store_a_rival_below(u64 end) {
+    FileStore store(machines(0).store());
+    TailPart rival = last_tail_part(store, 0, end - 1, [](const TailPart&) { return true; }).value().value();
+    rival.entries.back() ^= 1;
+    EXPECT_TRUE(store_tail_part(rival, store, store).is_stored());
+    return rival;
+  }
+
+  // Of seat 0's store alone.
+  void expect_given_up_only_when_asked(u64 kept) {
+    EXPECT_THAT(refusal_of(restore({.disks = stores({0}), .trusted = 0, .refuse_damage = true})),
+                HasSubstr("--accept-damage"));
+    EXPECT_THAT(refusal_of(verify_store(stage().cluster(), readers.back(),
+                                        {.opening_keys = stage().keys.gateway_keys()})),
+                HasSubstr("GAP"));
+    const Salvaged rest = salvage_from(stores({0}), 0).value();
+    EXPECT_LE(rest.end_of_stores->position, kept);
+    ASSERT_EQ(rest.stores_ahead.size(), 1U);
+    EXPECT_EQ(rest.stores_ahead[0].entries, last_header().journal_size);
+  }
+
   std::deque<FileStore> readers;
 };
 
@@ -85,6 +108,52 @@ TEST_F(RestoredTails, BehindADamagedPartAreNotGivenUpUnasked) {
             object_in_file(parts_of(0).at(0))->id.node.number);
 }
 
+TEST_F(RestoredTails, InADamagedLastPartAreNotGivenUpUnasked) {
+  lose_a_quiet_cluster();
+  machines(0).store().flip_bit(parts_of(0).back(), 100);
+  expect_given_up_only_when_asked(object_in_file(parts_of(0).at(1))->id.node.number);
+}
+
+TEST_F(RestoredTails, BehindALostSegmentAreNotGivenUpUnasked) {
+  lose_a_quiet_cluster();
+  const SegmentNumber last = last_header().journal_size / stage().cluster().segment_entries() - 1;
+  ASSERT_TRUE(machines(0).store().remove(fakes::segment_file(machines(0).store(), last).value()));
+  expect_given_up_only_when_asked((last + 1) * stage().cluster().segment_entries() - 1);
+}
+
+TEST_F(RestoredTails, NeedNoCheckpointAndNoSegment) {
+  begin(calm_plan({.segment_bits = 10, .checkpoint_blocks = 4096}, 16min));
+  pay_and_wait(25s);
+  cut_all_power();
+  ASSERT_LT(last_header().journal_size, stage().cluster().segment_entries());
+  for (const std::string& name : machines(0).store().names()) {
+    if (name.starts_with("piece_0_")) machines(0).store().flip_bit(name, 100);
+  }
+  const auto whole = salvage_from(stores({0}), 0);
+  ASSERT_TRUE(keeps_everything(whole));
+  EXPECT_FALSE(whole->end_of_stores->checkpoint);
+}
+
+TEST_F(RestoredTails, ThatDifferAreNamedAndNeitherIsChosen) {
+  lose_a_quiet_cluster();
+  const std::vector<std::string> before = parts_of(0);
+  const TailPart rival = store_a_rival_below(last_header().journal_size + 1);
+  const std::string refusal = refusal_of(salvage_from(stores({0}), 0));
+  for (const std::string& name : parts_of(0)) {
+    const ObjectId id = object_in_file(name)->id;
+    if (id.node.number == rival.end) EXPECT_THAT(refusal, HasSubstr(key_prefix(id)));
+    if (std::ranges::count(before, name) == 0) ASSERT_TRUE(machines(0).store().remove(name));
+  }
+  EXPECT_TRUE(keeps_everything(salvage_from(stores({0}), 0)));
+}
+
+TEST_F(RestoredTails, AreRestoredBesideARivalThatNoLaterPartFollows) {
+  lose_a_quiet_cluster();
+  store_a_rival_below(last_header().journal_size);
+  const KnownBug known("W3021", KnownBug::Saying{"differ on entry"});
+  EXPECT_EQ(refusal_of(salvage_from(stores({0}), 0)), "");
+}
+
 TEST_F(RestoredTails, AreNotTakenFromAnotherClusterOrUnderAnotherRoot) {
   lose_a_quiet_cluster();
   FileStore store(machines(0).store());
@@ -95,6 +164,7 @@ TEST_F(RestoredTails, AreNotTakenFromAnotherClusterOrUnderAnotherRoot) {
   last.cluster[0] ^= 1;
   ASSERT_TRUE(store_tail_part(last, store, store).is_stored());
   EXPECT_EQ(salvage_from(stores({0}), 0).value().end_of_stores->position, last.first);
+  EXPECT_EQ(refusal_of(restore({.disks = stores({0}), .trusted = 0, .refuse_damage = true})), "");
   last.cluster[0] ^= 1;
   last.journal_root[0] ^= 1;
   ASSERT_TRUE(store_tail_part(last, store, store).is_stored());
