@@ -37,4 +37,4 @@ That refusal is safe and says what to do, but it is false, so the test stays as 
 
 ## A bucket that lags
 `test_kept_stores_are_not_read_from_the_start_and_give_the_same_ledger` failed twice, at loads of 170 and over 350 on 32 cores, with `seat 0 has no intact segment`. In the run whose logs we kept, that seat had raised `store_incomplete`, and one checkpoint took radosgw 20 s.
-So the kill probably left a gap in the bucket, and `recover` rightly refused. Both runs were before [radosgw got its own share of the CPU](bugs/t2703-all-tests-share-one-session.md). The test [now waits for a moment without a gap](bugs/t2982-a-kill-leaves-a-gap-in-a-store.md).
+So the kill probably left a gap in the bucket, and `recover` rightly refused. Both runs were before [radosgw got its own share of the CPU](bugs/t2703-all-tests-share-one-session.md). The test [now applies the guide's remedy](bugs/t2982-a-kill-leaves-a-gap-in-a-store.md).

@@ -9,8 +9,14 @@ All of `test_restore.py` kills the cluster under load, and took the stores to be
 
 **Tried.** We froze the cluster, asked `store verify` about each store, and went on under load if one had a gap. With that relay it found a gap 14 times in a row: each look lets the load pile up.
 
-**Fix.** If no store has a gap, the frozen cluster is killed under load, as before. Otherwise the load ends, and the cluster is killed once the vaults have filled the gaps. Nothing else that `store verify` finds delays the kill.
+Next we ended the load first whenever a store had a gap. A second reader rejected that: it skips the fault just when it bites.
 
-**Cost.** Four runs of `store verify` in each test.
+We then weighed letting `--accept-damage` pass a missing segment. But `--keep-stores` would keep the segments behind the gap, and a later restore knows a given-up segment by its running on, without a gap, from where the cluster began.
 
-**What is left.** A write that a bucket finishes after the look can still open a gap. And an operator whose only store is such a bucket cannot remove the later segments from it, as the refusal advises, but must first copy it.
+**Fix.** The kill under load is unconditional again. The guide has [a remedy for a gap](../../docs/operator/backup.md#a-gap-at-a-stores-end), and the tests apply it to each store in which `store verify` finds one. Any other flaw fails the test.
+
+**Cost.** A run of `store verify` for each store.
+
+**Test.** `test_a_bucket_that_the_kill_leaves_with_a_gap_is_refused_and_then_restored` (*soak*) forces a gap, with a relay that refuses one segment's writes.
+
+**What is left.** An operator whose only store is such a bucket must first copy it.

@@ -13,7 +13,7 @@ import pytest
 from harness import KEELHOLD, stores, wait_until
 from harness.programs import from_json, run
 from harness.s3 import Bucket, Relay
-from test_restore import stored_heights, take_checkpoints_often
+from test_restore import store_a_checkpoint_of_a_load, take_checkpoints_often
 
 # CI takes every so many calls. The scenarios take all.
 QUICK_STEP = 7
@@ -24,9 +24,9 @@ def lost(new_cluster):
     """A cluster of which one store is left, and that has been moved to `home/store`."""
     cluster = new_cluster(segment_bits=11, doors=0)
     take_checkpoints_often(cluster)
+    store_a_checkpoint_of_a_load(cluster)
     load = cluster.start_load(rate=1000)
-    wait_until("seat 0 has a checkpoint of the load", lambda: any(stored_heights(cluster, 0)))
-    wait_until("it has a segment", lambda: stores.copies_of(stores.store_of(cluster, 0), 0))
+    wait_until("seat 0 has a later segment", lambda: stores.copies_of(stores.store_of(cluster, 0), 1))
     load.finish()
     stores.wait_until_history_is_complete(cluster)
     cluster.down()

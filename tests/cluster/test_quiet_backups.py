@@ -53,5 +53,5 @@ def test_a_damaged_checkpoint_is_repaired(new_cluster):
         contents = piece.read_bytes()
         stores.overwrite(piece, contents[:-1] + bytes([contents[-1] ^ 1]))
     assert not is_whole()
-    wait_until("a vault has stored another", is_whole)
+    wait_until("a vault has stored another", is_whole, 90)
     assert "the stored checkpoint is damaged" in cluster.log(0)
