@@ -41,6 +41,7 @@ The developers, reviewers and testers that entries mention were language models.
 - [Faults against format 2](faults-against-format-2.md)
 - [Faults against operations](faults-against-operations.md)
 - [The figures of release 0.4.0: every run](figures-of-0-4-0.md)
+- [Figures of slack](figures-of-slack.md)
 - [The figures of release 0.1.0](figures-of-the-first-release.md)
 - [The figures of release 0.2.0: every run](figures-of-the-second-release.md)
 - [What hostile seats cost at peak](hostile-seats-at-peak.md)

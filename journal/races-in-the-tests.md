@@ -38,3 +38,7 @@ That refusal is safe and says what to do, but it is false, so the test stays as 
 ## A bucket that lags
 `test_kept_stores_are_not_read_from_the_start_and_give_the_same_ledger` failed twice, at loads of 170 and over 350 on 32 cores, with `seat 0 has no intact segment`. In the run whose logs we kept, that seat had raised `store_incomplete`, and one checkpoint took radosgw 20 s.
 So the kill probably left a gap in the bucket, and `recover` rightly refused. Both runs were before [radosgw got its own share of the CPU](bugs/t2703-all-tests-share-one-session.md). The test [now applies the guide's remedy](bugs/t2982-a-kill-leaves-a-gap-in-a-store.md).
+
+## An account that the load has emptied
+After a restore, `test_restore.py` paid 1 from account 0, and once got `insufficient_funds`. The load's amounts are random, and had left that account with exactly nothing where the store ended. The test now pays from an account whose balance it has just read.
+No other test pays from a fixed account after such a load.

@@ -76,6 +76,7 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W2804: A NACHA file's name alone decides whether it is new](w2804-a-nacha-files-name-alone-decides.md)
 - [W2808: A store whose reads hang is called complete](w2808-a-store-whose-reads-hang-is-called-complete.md)
 - [W2815: One cut-off site is reported as an outage](w2815-a-cut-off-site-is-called-an-outage.md)
+- [W3021: Rival parts of a tail are spliced](w3021-rival-parts-of-a-tail-are-spliced.md)
 
 ## Ordering
 - [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md)
@@ -538,6 +539,8 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [W2306: Choosing again after `--accept-lost-history` founds a cluster without its history](w2306-choosing-again-drops-the-kept-stores.md)
 - [W2307: An abandoned `recover --keep-stores` spoils every store](w2307-an-abandoned-recovery-spoils-the-stores.md)
 - [W2800: A backup lacks up to a day of a quiet ledger](w2800-a-backup-lacks-a-quiet-day.md)
+- [W3020: A restore gives up a tail that the store shows, unasked](w3020-a-restore-gives-up-a-tail-unasked.md)
+- [W3022: A store whose tail is the whole journal is refused](w3022-a-whole-journal-in-the-tail-is-refused.md)
 
 ## Upgrades
 - [G867: A refused upgrade leaves no way on](g867-a-refused-upgrade-leaves-no-way-on.md)
@@ -680,3 +683,4 @@ The letter of a number is its class: W for wrong answers and lost data, C for cr
 - [T2980: The two-faced attack silences itself before it begins](t2980-the-two-faced-attack-silences-itself.md)
 - [T2981: Tests rely on seat 0, which no longer leads a new cluster](t2981-tests-take-seat-0-for-the-leader.md)
 - [T2982: The tests of a restore assume that a kill leaves no gap in a store](t2982-a-kill-leaves-a-gap-in-a-store.md)
+- [T3023: An endless load may bring no checkpoint](t3023-an-endless-load-may-bring-no-checkpoint.md)

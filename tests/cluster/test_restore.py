@@ -114,7 +114,9 @@ def assert_restored(cluster, journal, end):
     kept = [row for row in journal if int(row.split(",")[0]) < end]
     assert len(kept) > 1000 and exported(cluster)[:len(kept)] == kept
     cluster.open_ledger()
-    assert cluster.transfer(0, 1, 1)["outcome"] == "ok"
+    own = range(0, cluster.shape.accounts, cluster.shape.institutions)
+    funded = next(account for account in own if int(cluster.json("balance", account)["balance"]))
+    assert cluster.transfer(funded, 1, 1)["outcome"] == "ok"
     stores.wait_until_history_is_complete(cluster)
 
 
