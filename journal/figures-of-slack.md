@@ -4,7 +4,7 @@ Topic: Checking and measuring
 
 **The question.** Did the work on a replica's slack reach its targets? **A restart and a lone successor meet their "must", and p99 with no attacker is no worse. The other rows miss it, and no goal is met.**
 
-*Old* is ca247afa, which is 0.4.0 (fe86f21e) with the replica's benchmark added. *New* is f9c2e4b9.
+*Old* is ca247afa, which is 0.4.0 (fe86f21e) with the replica's benchmark added. *New* is f9c2e4b9, which still had [a price for repeats](bugs/r2951-a-stalled-successor-never-finishes.md).
 They ran alternately, old first, three times each with no warm-up, on a virtual machine that ran nothing else: 32 AMD EPYC cores (family 25), 128 GiB and one disk.
 Both were built with clang 19 alone, and the other three compilations were copies of that one. So these figures say nothing of GCC's.
 

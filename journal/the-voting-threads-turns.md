@@ -3,6 +3,8 @@ Topic: Ordering
 
 **The problem.** At 120,000 requests a second, a replica's voting thread took 38% of a core in [one national run](the-second-national-run.md), and 47 to 53% in [another](the-third-national-run.md). A host at half speed has no slack then.
 
+[Later runs on an idle machine](figures-of-slack.md) did not establish the gain that is measured here.
+
 ## Measuring it on six cores
 | Way | Verdict |
 |---|---|

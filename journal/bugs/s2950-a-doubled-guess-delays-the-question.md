@@ -8,7 +8,7 @@
 
 **Fix.** The timeout is a guess until an answer has been timed. The flag for that is gone.
 
-**Gain.** [In turn at peak](../what-a-flood-earns.md#two-prices) beside two hostile seats, fe86f21e's longest wait was over 800 ms in six runs of seven. It is now 99 to 352 in seven.
+**Gain.** [In turn at peak](../what-a-flood-earns.md#two-prices) beside two hostile seats, fe86f21e's longest wait was over 800 ms in six runs of seven. It is now 99 to 352 in seven. [In nine later runs](../figures-of-slack.md#more-from-the-same-runs) it was 126 to 513, but for 804 and 919 in two whose load generator ran late.
 
 **Cost.** In a stall, such a gateway asks its spare doors sooner. They hold the question, so it sends no more copies.
 
