@@ -42,3 +42,8 @@ So the kill probably left a gap in the bucket, and `recover` rightly refused. Bo
 ## An account that the load has emptied
 After a restore, `test_restore.py` paid 1 from account 0, and once got `insufficient_funds`. The load's amounts are random, and had left that account with exactly nothing where the store ended. The test now pays from an account whose balance it has just read.
 No other test pays from a fixed account after such a load.
+
+## Mutants that had stopped dying
+Three of the 54 mutants in two of CI's shares survived, and each would have failed a run whose share it was. None showed a bug.
+A later check had come to refuse the same input as `recover-ignores-witnessed-height` and `recovery-changes-seats`, so their tests now ask for what only the planted line gives. `ordering-word-for-any-batch` had followed its line to a function that no longer decides a vote, and is planted anew.
+The other shares probably hold more such mutants.

@@ -168,8 +168,11 @@ TEST_F(Foundings, OfARecoveryCannotChangeHowTheLedgerBegan) {
 // Its findings would be read with another f: three logs of seven would be "Complete".
 TEST_F(Foundings, OfARecoveryCannotChangeTheNumberOfSeats) {
   Genesis next = recovery();
+  const auto stating_f = [&] { return Motion{next, Founding{{.recovery = {RecoveryTerms{1}}}}}; };
+  EXPECT_TRUE(check_concerns(stating_f(), lost, "/nonexistent"));
   next.seats.resize(7, next.seats.front());
   EXPECT_FALSE(check_concerns(founding(next), lost, "/nonexistent"));
+  EXPECT_FALSE(check_concerns(stating_f(), lost, "/nonexistent"));
 }
 
 // Five logs of 13 vouch for every saved transfer if f is 4, and for nothing if it was 2.
